@@ -57,7 +57,9 @@ def run_workers(
         asyncio.get_running_loop().add_reader(parent.sentinel, os._exit, 1)
         await asyncio.gather(
             *(
-                serve_worker(config, address, Executor(directory, engine, address, 65536), 0, stop)
+                serve_worker(
+                    config, address, [Executor(directory, engine, address, 65536)], 0, stop
+                )
                 for address in addresses
             )
         )

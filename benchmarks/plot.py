@@ -58,14 +58,7 @@ def plot_bench(figure: Figure, result: dict) -> None:
 
 
 def plot_policies(figure: Figure, result: dict) -> None:
-    keeper_counts = np.array(result["policies"][0].get("keeper_counts", [(0, 0)]))
-    if keeper_counts[:, 1].any():
-        figure.set_figheight(5.5)
-        axes, lower = figure.subplots(2, sharex=True, height_ratios=(3, 1))
-        lower.plot(*keeper_counts.T)
-        lower.set(ylabel="Workers that keep\nan old version", ylim=(0, None))
-    else:
-        axes = figure.subplots()
+    axes = figure.subplots()
     for index, policy in enumerate(result["policies"]):
         style = {"label": policy["policy"], "zorder": 10 - index}
         plot_shares(axes, np.array(policy["shares"]), 0, policy["interval_seconds"], **style)

@@ -1,6 +1,8 @@
 """Delta size against order-0 entropy on real policy-gradient steps of a small language model.
 
 python benchmarks/real_deltas.py --learning-rates 1e-6 3e-6 1e-5
+
+With `--formats`, it measures only the layers' matrices, in each of those formats.
 """
 
 import argparse
@@ -16,13 +18,17 @@ from weightcast.codec.chunk_encoder import encode_content
 from weightcast.format.manifest import FileSpec, Manifest
 from weightcast.publisher.file_pool import FilePool
 from weightcast.publisher.planning import SPARSE_CHUNK_SIZE
+from weightcast.tensors.quantization_schemes import SCHEMES
 
+MODEL_NAME = "HuggingFaceTB/SmolLM2-135M-Instruct"
 PROMPTS = ["Describe a river.", "What is a prime number?", "Name a good book.", "Why is ice cold?"]
 SAMPLES_PER_PROMPT = 4
 
 
-def train_policy(model_name: str, learning_rate: float, step_count: int) -> Iterator[numpy.ndarray]:
-    """Yield the bit patterns of the bf16 weights after each AdamW step on fp32 master weights."""
+def train_policy(
+    model_name: str, learning_rate: float, step_count: int
+) -> Iterator[torch.nn.Module]:
+    """Yield the model after each AdamW step on fp32 master weights."""
     torch.manual_seed(0)
     tokenizer = AutoTokenizer.from_pretrained(model_name, padding_side="left")
     model = AutoModelForCausalLM.from_pretrained(model_name, dtype=torch.float32)
@@ -52,8 +58,26 @@ def train_policy(model_name: str, learning_rate: float, step_count: int) -> Iter
         (-advantages.view(-1, 1) * logprobs * mask[:, prompt_length:]).mean().backward()
         torch.nn.utils.clip_grad_norm_(model.parameters(), 1.0)
         optimizer.step()
-        weights = torch.cat([item.data.bfloat16().view(-1) for item in model.parameters()])
-        yield weights.view(torch.uint16).numpy()
+        yield model
+
+
+def list_matrices(model: torch.nn.Module) -> list[torch.Tensor]:
+    """Return the whole blocks of 128 by 128 values of each layer's matrices."""
+    return [
+        item.data[: item.shape[0] // 128 * 128, : item.shape[1] // 128 * 128].contiguous()
+        for name, item in model.named_parameters()
+        if name.endswith("_proj.weight")
+    ]
+
+
+def serialize_model(model: torch.nn.Module, format_name: str) -> numpy.ndarray:
+    """Return the 16-bit words that a bf16 learner publishes."""
+    tensors = [item.data for item in model.parameters()]
+    tensors = [item.bfloat16() for item in (list_matrices(model) if format_name else tensors)]
+    if scheme := SCHEMES.get(format_name):
+        scales = list(map(scheme.compute_scales, tensors))
+        tensors = [*scales, *map(scheme.compute_values, tensors, scales)]
+    return torch.cat([item.view(-1).view(torch.uint16) for item in tensors]).numpy()
 
 
 def compute_entropy_bytes(words: numpy.ndarray, base_words: numpy.ndarray) -> float:
@@ -84,27 +108,34 @@ def measure_delta_bytes(words: numpy.ndarray, base_words: numpy.ndarray) -> int:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--model", default="HuggingFaceTB/SmolLM2-135M-Instruct")
+    parser.add_argument("--model", default=MODEL_NAME)
     parser.add_argument("--learning-rates", type=float, nargs="+", default=[1e-6, 3e-6, 1e-5])
     parser.add_argument("--step-count", type=int, default=12)
+    parser.add_argument("--formats", nargs="+", choices=["bfloat16", *SCHEMES], default=[""])
     parser.add_argument("--output-directory", type=Path, help="Saves the last two versions.")
     arguments = parser.parse_args()
-    print("learning_rate step changed_% delta_% entropy_% delta/entropy")
+    print("learning_rate step changed_% delta_% entropy_% delta/entropy delta_MB format")
     for learning_rate in arguments.learning_rates:
-        steps = train_policy(arguments.model, learning_rate, arguments.step_count)
-        base_words = next(steps)
-        for step, words in enumerate(steps, 2):
-            delta_bytes = measure_delta_bytes(words, base_words)
-            entropy_bytes = compute_entropy_bytes(words, base_words)
-            print(
-                f"{learning_rate:13g} {step:4} {100 * numpy.mean(words != base_words):9.3f} "
-                f"{100 * delta_bytes / words.nbytes:7.3f} "
-                f"{100 * entropy_bytes / words.nbytes:9.3f} {delta_bytes / entropy_bytes:13.3f}",
-                flush=True,
-            )
-            if arguments.output_directory and step == arguments.step_count:
-                numpy.save(arguments.output_directory / f"{learning_rate:g}", [base_words, words])
-            base_words = words
+        versions: dict[str, numpy.ndarray] = {}
+        models = train_policy(arguments.model, learning_rate, arguments.step_count)
+        for step, model in enumerate(models, 1):
+            for name in arguments.formats:
+                base_words = versions.get(name)
+                words = versions[name] = serialize_model(model, name)
+                if base_words is None:
+                    continue
+                delta_bytes = measure_delta_bytes(words, base_words)
+                entropy_bytes = compute_entropy_bytes(words, base_words)
+                print(
+                    f"{learning_rate:13g} {step:4} {100 * numpy.mean(words != base_words):9.3f} "
+                    f"{100 * delta_bytes / words.nbytes:7.3f} "
+                    f"{100 * entropy_bytes / words.nbytes:9.3f} "
+                    f"{delta_bytes / entropy_bytes:13.3f} {delta_bytes / 1e6:8.3f} {name}",
+                    flush=True,
+                )
+                if arguments.output_directory and step == arguments.step_count:
+                    path = arguments.output_directory / f"{name}{learning_rate:g}"
+                    numpy.save(path, [base_words, words])
 
 
 if __name__ == "__main__":

@@ -6,10 +6,15 @@
 #   host      an agent at NAME:7001, and WORKER_COUNT (default 1) workers from NAME:7100
 #   gateway   GATEWAY_COUNT (default 1) gateways from NAME:7200
 # NAME is the name by which the other machines reach this one. ARGUMENTs go to the origin, the
-# workers or the gateways, and AGENT_ARGUMENTS to the agent. The WEIGHTCAST_* variables must be set.
+# workers or the gateways, and AGENT_ARGUMENTS to the agent. The WEIGHTCAST_* variables must be set,
+# including either the three of TLS or WEIGHTCAST_ALLOW_PLAINTEXT=1.
 set -euo pipefail
 role=$1 name=$2 data_directory=$3 log_directory=$4
 shift 4
+if [ -z "${WEIGHTCAST_TLS_CERTIFICATE_FILE:-}" ] && [ "${WEIGHTCAST_ALLOW_PLAINTEXT:-}" != 1 ]; then
+    echo "set the variables that \`weightcast certificates\` prints, or WEIGHTCAST_ALLOW_PLAINTEXT=1" >&2
+    exit 2
+fi
 
 start_server() {
     local command=$1 port=$2

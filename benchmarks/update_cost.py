@@ -5,6 +5,9 @@ python benchmarks/update_cost.py --agent-count 16 --link-mbit 1000     # As root
 Hosts have no workers. Each update is charged all CPU time, of child processes too, from its publish
 until SETTLE_SECONDS after the last host has it. The minimal relay receives, hashes with BLAKE3 and
 forwards with sendfile, in a chain of as many hosts on equal links.
+
+With `--pause-hosts`, the agents are stopped until the commit, and `last_host_s` starts there. That
+is the hosts' own rate, behind a learner of any speed.
 """
 
 import argparse
@@ -14,6 +17,7 @@ import socket
 import statistics
 import subprocess
 import sys
+import tempfile
 import time
 from pathlib import Path
 
@@ -26,6 +30,7 @@ from weightcast.devtools.bench.learner import measure_memcpy_seconds
 from weightcast.devtools.bench.synthetic_model import SyntheticModel
 from weightcast.devtools.bench.workload import ModelSpec, UpdateKind
 from weightcast.devtools.cluster.local import ClusterSpec, LocalCluster
+from weightcast.transport.certificates import create_certificates
 
 SETTLE_SECONDS = 1.0
 TIMEOUT_SECONDS = 120.0
@@ -79,12 +84,35 @@ def measure_minimal_relay(cluster: LocalCluster, hosts: list, size: int) -> floa
     return statistics.median(cpu_times[1:])  # The first in the list forwards nothing.
 
 
-def measure_update(cluster: LocalCluster, publisher, model: SyntheticModel) -> dict[str, float]:
+def read_newest_packs(cluster: LocalCluster) -> None:
+    """Bring them into the page cache, because the disk would be the limit."""
+    for origin in cluster.origins:
+        deadline_seconds = time.monotonic() + TIMEOUT_SECONDS
+        while any(origin.data_directory.rglob("*.partial")):  # A commit needs only a majority.
+            assert time.monotonic() < deadline_seconds, origin.read_log()
+            time.sleep(0.01)
+        path = max(origin.data_directory.rglob("*.pack"), key=os.path.getmtime)
+        with path.open("rb") as file, open(os.devnull, "wb") as output:
+            while os.sendfile(output.fileno(), file.fileno(), None, 1 << 30):
+                pass
+
+
+def measure_update(
+    cluster: LocalCluster, publisher, model: SyntheticModel, pauses_hosts: bool
+) -> dict[str, float]:
     groups = {"agent": cluster.agents, "origin": cluster.origins}
     start_times = {name: [read_cpu_seconds(p.pid) for p in group] for name, group in groups.items()}
+    paused_agents = cluster.agents if pauses_hosts else []
+    for agent in paused_agents:
+        agent.pause()
     tensors, start_seconds = model.get_tensors(), time.monotonic()
     version = publisher.publish(tensors).version
     figures = {"commit_s": time.monotonic() - start_seconds}
+    if paused_agents:
+        read_newest_packs(cluster)
+        start_seconds = time.monotonic()
+    for agent in paused_agents:
+        agent.resume()
     for agent in cluster.agents:
         while not (agent.data_directory / "versions" / str(version)).exists():
             assert time.monotonic() - start_seconds < TIMEOUT_SECONDS, agent.read_log()
@@ -103,6 +131,9 @@ def measure_update(cluster: LocalCluster, publisher, model: SyntheticModel) -> d
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--agent-count", type=int, default=16)
+    parser.add_argument("--origin-count", type=int, default=3)
+    parser.add_argument("--pause-hosts", action="store_true")
+    parser.add_argument("--tls", action="store_true", help="On loopback only.")
     parser.add_argument("--link-mbit", type=float)
     parser.add_argument("--model-mib", type=int, default=256)
     parser.add_argument("--changed-fraction", type=float, default=0.01)
@@ -116,7 +147,13 @@ def main() -> None:
     fields = {"size_bytes": size, "changed_fraction": options.changed_fraction}
     layout = {"layout": options.layout} if options.layout else {}
     model = SyntheticModel(msgspec.convert(fields | layout, ModelSpec))
+    tls_directory = tempfile.TemporaryDirectory()
     spec = ClusterSpec(
+        origin_count=options.origin_count,
+        ip_address="127.0.0.1" if options.tls else None,
+        tls=create_certificates(Path(tls_directory.name), ["127.0.0.1"], "server", 1)
+        if options.tls
+        else None,
         agent_count=options.agent_count,
         workers_per_agent=0,
         gateway_count=0,
@@ -124,21 +161,20 @@ def main() -> None:
         host_cores=sorted(os.sched_getaffinity(0))[: options.host_core_count],
         log_directory=options.log_directory,
     )
-    with LocalCluster(spec) as cluster:
+    with tls_directory, LocalCluster(spec) as cluster:
         os.environ.update(cluster.variables)
         with weightcast.Publisher() as publisher:
-            for kind in (
-                UpdateKind.DENSE,
-                UpdateKind.SPARSE,
-                UpdateKind.SPARSE,
-            ):  # Fills the slots.
+            first_times = []
+            for kind in (UpdateKind.DENSE, UpdateKind.SPARSE, UpdateKind.SPARSE):
                 model.apply_update(kind)
-                measure_update(cluster, publisher, model)
+                figures = measure_update(cluster, publisher, model, options.pause_hosts)
+                first_times.append(figures["last_host_s"])
+            print("new slots: last_host_s", *(f"{seconds:.3f}" for seconds in first_times))
             for kind in options.update or ["sparse", "dense", "incompressible"]:
                 rows = []
                 for _ in range(options.version_count):
                     model.apply_update(UpdateKind(kind))
-                    rows.append(measure_update(cluster, publisher, model))
+                    rows.append(measure_update(cluster, publisher, model, options.pause_hosts))
                 columns = {name: sorted(row[name] for row in rows) for name in rows[0]}
                 cells = (
                     f"{name}={statistics.median(values):.3f} ({values[0]:.3f}-{values[-1]:.3f})"

@@ -1,27 +1,20 @@
 """Measures fleet throughput across updates under three policies, each on a real local cluster.
 
     python benchmarks/update_policies.py --link-mbit 1000 --output policies.json
-    python benchmarks/update_policies.py --in-place --output policies.json
 
 weightcast: nothing intervenes. Every output is audited.
 drain-then-swap: once a version is committed, a worker gets no new request until its requests in
-    flight have finished and it has loaded. The transfer itself overlaps generation.
-pause-the-fleet: every worker is stopped from the publish call until the commit and one load, and
+    flight have finished. The transfer itself overlaps generation.
+pause-the-fleet: every worker is stopped from the publish call until the commit, and
     then carries on with its requests. A real pause would also have to wait for the slowest host.
-    An engine that reloads in place would continue on the new weights, and so mix versions.
 
-With --in-place, each engine holds one version, a load takes 2% of the publish interval, and request
-lengths are log-normal with a median of a third of the interval and a maximum of seven intervals.
-Each token of a prompt or of a handed-off output stops its engine for 0.2% of a step, as at 20,000
-prefill tokens a second and 25 ms a step. The two other policies get their load time from this
-script.
+version_allocation.py measures engines that hold one version.
 """
 
 import argparse
 import asyncio
 import json
 import random
-import statistics
 import sys
 import time
 from collections import Counter
@@ -30,7 +23,6 @@ from pathlib import Path
 import aiohttp
 import numpy as np
 import uvloop
-from msgspec.structs import replace
 
 from weightcast.config import MIB
 from weightcast.devtools.bench.activation import LEARNER_TIMEOUT_SECONDS
@@ -51,9 +43,6 @@ from weightcast.devtools.bench.throughput import (
 from weightcast.devtools.bench.workload import LoadSpec, ModelSpec, UpdateKind
 from weightcast.devtools.cluster.local import ClusterSpec, LocalCluster
 from weightcast.errors import WeightcastError
-from weightcast.fleet.status import read_fleet_status
-from weightcast.transport.persistent import OriginConnections
-from weightcast.transport.router import Role
 
 POLICIES = ("weightcast", "drain-then-swap", "pause-the-fleet")
 DEFAULTS = {
@@ -65,19 +54,6 @@ DEFAULTS = {
     "publish_interval_seconds": 15.0,
     "step_interval_seconds": 0.02,
 }
-IN_PLACE_DEFAULTS = {
-    "agent_count": 16,
-    "workers_per_agent": 4,
-    "concurrency": 20,
-    "model_mib": 4,
-    "version_count": 12,
-    "publish_interval_seconds": 90.0,
-    "step_interval_seconds": 0.1,
-}
-LOAD_SHARE_OF_INTERVAL = 0.02
-PREFILL_SHARE_OF_STEP = 0.002
-MAX_TRAJECTORY_INTERVAL_COUNT = 7
-STATUS_INTERVAL_SECONDS = 0.25
 WARMUP_SECONDS = 2.0
 BASELINE_SECONDS = 5.0
 
@@ -90,17 +66,9 @@ class WorkerLoad:
     ) -> None:
         self.error_counts: Counter[str] = Counter()
         self.records: list[dict] = []
-        self.head_version = self.max_version_span = 0
         self._session = session
         self._url = url
-        self._load_seconds = options.load_seconds
-        self._max_prompt_length = None
         spec = LoadSpec(concurrency=options.concurrency, max_tokens=500, seed=options.seed)
-        if options.in_place:
-            step_count = round(options.publish_interval_seconds / options.step_interval_seconds)
-            max_tokens = MAX_TRAJECTORY_INTERVAL_COUNT * step_count
-            spec = replace(spec, median_tokens=step_count // 3, max_tokens=max_tokens)
-            self._max_prompt_length = spec.median_tokens // 2
         self._requests = generate_requests(spec, index)
         self._in_flight_count = 0
         self._is_admitting = asyncio.Event()
@@ -114,50 +82,17 @@ class WorkerLoad:
         await asyncio.sleep(random.random())
         while await self._is_admitting.wait():
             request = next(self._requests)
-            request["prompt"] = request["prompt"][: self._max_prompt_length]
             self._in_flight_count += 1
             async with self._session.post(self._url, json=request) as response:
                 body = await response.json()
             self._in_flight_count -= 1
-            if not (self._in_flight_count or self._is_admitting.is_set()):
-                await asyncio.sleep(self._load_seconds)
+            if not self._in_flight_count:
                 self._is_admitting.set()
             if response.status == 200:
                 self.records.append({"request": request, "response": body})
-                span = self.head_version - body["weight_version"] + 1
-                self.max_version_span = max(self.max_version_span, span)
             else:
                 self.error_counts[body["error"]["code"]] += 1
                 await asyncio.sleep(RETRY_DELAY_SECONDS)
-
-
-class RolloutObserver:
-    """Polls the fleet's status, which lags the workers by a few milliseconds."""
-
-    def __init__(self) -> None:
-        self.keeper_counts: list[tuple[float, int]] = []  # With the time of each.
-        # By version: when every worker first served it or kept an older one.
-        self.end_times: dict[int, float] = {}
-        self.handoff_count = 0
-        self._release_heads: dict[str, int] = {}  # By address: the head at a keeper's release.
-
-    def _is_settled(self, worker: dict, head_version: int) -> bool:
-        is_released = self._release_heads.get(worker["address"]) == head_version
-        return worker["serving_version"] == head_version or worker["kept_version"] or is_released
-
-    async def run(self, cluster: LocalCluster) -> None:
-        async with OriginConnections(cluster.config, Role.FLEET) as origins:
-            while True:
-                status, now_seconds = await read_fleet_status(origins), time.monotonic()
-                self.keeper_counts.append((now_seconds, status.totals.keeping_worker_count))
-                workers = [worker for host in status.hosts for worker in host.workers]
-                for worker in workers:
-                    if worker["kept_version"] and worker["unloading_version"]:
-                        self._release_heads[worker["address"]] = status.head_version
-                self.handoff_count = status.totals.handoff_count
-                if all(self._is_settled(w, status.head_version) for w in workers):
-                    self.end_times.setdefault(status.head_version, now_seconds)
-                await asyncio.sleep(STATUS_INTERVAL_SECONDS)
 
 
 async def publish_update(learner: ChildProcess) -> PublishTiming:
@@ -184,26 +119,22 @@ async def measure_policy(
 ) -> dict[str, object]:
     for _ in range(3):  # Touches every slot once.
         await prepare_update(learner, options.model_mib, UpdateKind.DENSE)
-        version = (await publish_update(learner)).version
+        await publish_update(learner)
     workers = [worker.address for worker in cluster.workers]
     # Draining is per worker, so that policy sends its requests straight to the workers.
     is_direct = policy == "drain-then-swap"
     addresses = workers if is_direct else [cluster.gateways[0].address] * len(workers)
-    observer, publish_times = RolloutObserver(), {}
+    publish_times = {}
     async with (
         create_session(cluster.config, REQUEST_TIMEOUT_SECONDS) as session,
         asyncio.TaskGroup() as group,
     ):
         await asyncio.to_thread(cluster.wait_until_serving)
-        tasks = [group.create_task(observer.run(cluster))]
-        async with asyncio.timeout(LEARNER_TIMEOUT_SECONDS):
-            while version not in observer.end_times:
-                await asyncio.sleep(STATUS_INTERVAL_SECONDS)
         counters = FleetCounters(cluster.config, session, workers)
         await counters.collect(workers)
         urls = [format_url(cluster.config, address, "/v1/completions") for address in addresses]
         loads = [WorkerLoad(session, url, index, options) for index, url in enumerate(urls)]
-        tasks += [group.create_task(load.send_requests()) for load in loads * options.concurrency]
+        tasks = [group.create_task(load.send_requests()) for load in loads * options.concurrency]
         await prepare_update(learner, options.model_mib, options.update)
         await asyncio.sleep(WARMUP_SECONDS)
         start_seconds = time.monotonic()
@@ -213,14 +144,10 @@ async def measure_policy(
             for worker in paused_workers:
                 worker.pause()
             timing = await publish_update(learner)
-            if paused_workers:
-                await asyncio.sleep(options.load_seconds)
             for worker in paused_workers:
                 worker.resume()
-            for load in loads:
-                load.head_version = timing.version
-                if is_direct:
-                    load.start_draining()
+            for load in loads if is_direct else ():
+                load.start_draining()
             publish_times[timing.version] = timing.start_seconds
             await prepare_update(learner, options.model_mib, options.update)
             await counters.collect(workers)
@@ -246,35 +173,15 @@ async def measure_policy(
         "shares": shares.round(4).tolist(),
     }
     if policy == "weightcast":
-        result |= {
-            "audited_count": await asyncio.to_thread(audit_outputs, cluster, loads),
-            "handoff_count": observer.handoff_count,
-            "max_version_span": max(load.max_version_span for load in loads),
-            "rollout_seconds": [
-                round(observer.end_times[version] - seconds, 2)
-                if version in observer.end_times
-                else None
-                for version, seconds in publish_times.items()
-            ],
-            "keeper_counts": [
-                (round(seconds - start_seconds, 2), count)
-                for seconds, count in observer.keeper_counts
-                if seconds >= start_seconds
-            ],
-        }
+        result["audited_count"] = await asyncio.to_thread(audit_outputs, cluster, loads)
     return result
 
 
-def create_cluster_spec(policy: str, options: argparse.Namespace) -> ClusterSpec:
+def create_cluster_spec(options: argparse.Namespace) -> ClusterSpec:
     arguments = [
         f"--step-interval-seconds={options.step_interval_seconds}",
         f"--max-concurrent-requests={options.max_concurrent_requests}",
     ]
-    if options.in_place:
-        prefill_seconds = PREFILL_SHARE_OF_STEP * options.step_interval_seconds
-        arguments += [f"--prefill-seconds-per-token={prefill_seconds}", "--step-read-bytes=1024"]
-    if options.in_place and policy == "weightcast":
-        arguments += ["--max-loaded-versions=1", f"--load-seconds={options.load_seconds}"]
     return ClusterSpec(
         agent_count=options.agent_count,
         workers_per_agent=options.workers_per_agent,
@@ -284,7 +191,7 @@ def create_cluster_spec(policy: str, options: argparse.Namespace) -> ClusterSpec
 
 
 async def run_policy(policy: str, options: argparse.Namespace) -> dict:
-    with LocalCluster(create_cluster_spec(policy, options)) as cluster:
+    with LocalCluster(create_cluster_spec(options)) as cluster:
         host, process_group = cluster.network.add_host(), cluster.reaper.process_group
         learner = ChildProcess(
             "weightcast.devtools.bench.learner", host, cluster.environment, process_group
@@ -299,21 +206,16 @@ def parse_options() -> argparse.Namespace:
     parser = argparse.ArgumentParser(
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
     )
-    parser.add_argument("--in-place", action="store_true", help="engines hold one version")
     for name, value in DEFAULTS.items():
-        description = f"default: {value}, or {IN_PLACE_DEFAULTS[name]} with --in-place"
-        parser.add_argument(f"--{name.replace('_', '-')}", type=type(value), help=description)
+        option = f"--{name.replace('_', '-')}"
+        parser.add_argument(option, type=type(value), default=value, help=f"default: {value}")
     parser.add_argument("--max-concurrent-requests", type=int, default=4096, help="of a worker")
     parser.add_argument("--link-mbit", type=float, help="use namespaces; requires root")
     parser.add_argument("--update", type=UpdateKind, default=UpdateKind.DENSE)
     parser.add_argument("--policy", choices=POLICIES, action="append", help="default: all")
     parser.add_argument("--seed", type=int, default=0, help="of the requests")
     parser.add_argument("--output", type=Path, help="write the series to this JSON file")
-    parser.set_defaults(**(IN_PLACE_DEFAULTS if parser.parse_args().in_place else DEFAULTS))
-    options = parser.parse_args()
-    load_seconds = LOAD_SHARE_OF_INTERVAL * options.publish_interval_seconds
-    options.load_seconds = load_seconds if options.in_place else 0.0
-    return options
+    return parser.parse_args()
 
 
 def main() -> None:
@@ -331,11 +233,6 @@ def main() -> None:
         )
         errors = ", ".join(f"{count} {code}" for code, count in result["error_counts"].items())
         table.add_row(result["policy"], *(f"{share:.1%}" for share in shares), errors or "none")
-        if "keeper_counts" in result:
-            counts = [count for _, count in result["keeper_counts"]]
-            print(f"keepers: mean {statistics.mean(counts):.1f}, maximum {max(counts)}")
-            for name in ("audited_count", "handoff_count", "max_version_span", "rollout_seconds"):
-                print(f"{name}: {result[name]}")
     create_console().print(table)
 
 

@@ -1,6 +1,6 @@
 """GRPO with TRL on a weightcast fleet: teach a small model to answer sums within 12 tokens.
 
-docs/tutorial.md has the commands that start the fleet and audit the run.
+docs/trl.md has the commands that start the fleet and audit the run.
 """
 
 import argparse

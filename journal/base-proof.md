@@ -40,3 +40,4 @@ For 768 MiB with 1% changed, on 32 cores with a load average of 45 and 0.3% stea
 
 The faulty version itself stayed unreadable, and the learner's kernels made both proofs. So the proof now runs before the commit:
 see [bugs/undecodable-delta-acknowledged.md](bugs/undecodable-delta-acknowledged.md). The archive rebuilds only the uploads of other publishers.
+[The linear proof](linear-proof.md) has since replaced the rebuild, and answers the objections to a linear checksum above.

@@ -64,3 +64,47 @@ the `test` extra.
 | msgspec | 0.19 | 0.21 | `DecodeError` became a `ValueError` |
 | torch | 2.4 | 2.6 | 2.4 lacks the public DTensor module, and 2.5 the public `fully_shard`, which the tests need |
 | transformers | 4.56 | 5.4 | Of the 5.x releases, those before 5.4 fail to decode Mamba, and those before 5.2 report GPT-2's legacy buffers as unused |
+
+## Overlapping the stages
+
+CI took 36 minutes with its stages in sequence, and single installations took 2 to 5. Now every stage installs at once and then waits for a file lock, one for each of two lanes: the main
+suite and the oldest dependencies in one, and TRL and vLLM in the other. With 32 cores, SGLang and the clients have since got a third. More lanes would oversubscribe the cores, and the tests depend on timeouts. The first such run took 24 minutes with a new stage and
+about 150 more tests, while other work kept the load average near 60. A shell's background job ignores SIGINT, which some tests send, so each stage resets it.
+
+The lanes were replaced after three runs in a row had each failed one test of about 8,500. Agents pace their updates by the load of the
+whole machine, so other stages changed what the fault tests measured. Now all installations end first, the main suite runs alone, and
+only the engine stages overlap. `scripts/constraints.txt` caps every indirect dependency. Caps, unlike pins, let one file serve
+environments that need different releases. The build backend is not capped.
+
+## A smaller stage for the oldest dependencies
+
+That stage repeated 3,987 tests, of which 925 start processes. To select fewer, mypy's types marked each statement in a function that
+names a dependency or has a value of one of its types (2,451). An import hook recorded the statements that each test ran, in a shared
+mapping, so that killed child processes count too. The list has the tests that import torch or transformers, those of the codecs, formats,
+store, transport and commands, and a greedy cover of the rest.
+
+| Measured, with the newest dependencies | Tests | Marked statements that ran |
+|---|---|---|
+| The former stage | 3,987 | 2,110 |
+| The list, in a separate run | 1,751 | 2,105 |
+
+One more test has since been added for two of the other five. Two abort a stream whose connection has failed, and one starts the planner's
+process. A line that runs does not prove each of its inputs, and the list does not grow by itself: add the tests of a new library call.
+
+## Finding tests that fail by timing
+
+Repetition on 8 cores with 8 test processes found nothing. Pausing random processes of the run with SIGSTOP, for up to 0.06 or 0.5 s at a time,
+found some causes. Reading the list of the slowest tests found another.
+
+| Symptom | Cause | Change |
+|---|---|---|
+| `host_link` did not converge on an overloaded machine | A paced download waited 1 s before it replaced a late parent, although publishes came every 0.22 s | A download whose deadline is within that 1 s keeps the unpaced schedule. Measured under overload: 7 of 28 runs failed before, 0 of 40 after |
+| A keeper served nothing after its agent's restart, while the head could not load | It forgot its fallback while the new agent had no current version, so the lease rose | It keeps the fallback. Forced: 16 of 18 runs failed before, 0 of 28 after |
+| The same, in 2 of 7 traces | The keeper had no pin, so the new agent did not wait for its report | The agent also waits for a report that needs the previous lease's version. With a slow reconnect: 5 of 8 failed before, 0 of 12 after |
+| A fork test passed, in 135 s | A child kept its parent's listener, because `socket.close` waits for uvloop's reference. The test's `connect` blocked on the full backlog, and took its timeout for a refusal | The child closes the descriptor itself, and the test requires a refusal |
+| A rollback was downloaded, not rebuilt | Undo steps are recorded in the background | The test waits for each step |
+| A fetch beside eight new hosts got no chunk for 10 s | The origins got almost no CPU time while the hosts started: a rebuild of 0.03 s took 3 s. Wrong guess: unfair permits; a FIFO semaphore left the longest wait at 11 s | The test lowers the hosts' priority. The longest wait fell from 10 to 4 s, in one run |
+| A crash of llama.cpp never ended | It attaches gdb if that is installed, which a pause can block | The tests set `GGML_NO_BACKTRACE` |
+
+Two more causes were removed without a failure: unseeded global generators, and full garbage collections, which paused a test process for
+0.34 s. The one failure of `test_group_keeps_its_version_across_a_lost_worker_and_gateway` has no known cause: 144 more runs with pauses of up to 2 s passed.

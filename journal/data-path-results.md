@@ -1,10 +1,42 @@
 # Results of the new data path
 
+## The targets of 0.2
+
+**No target is met in full.** Figures are measured, most in one run, on quiet AMD EPYC virtual machines with AVX2 unless they name the Xeon, which has AVX-512 and other jobs.
+Those with * are from before the last change, which affects only `publish_async` of few changes. [The release's alternating runs](release-0.2-figures.md) supersede the update times and the peers' times below; at 1 GiB they are level with ModelExpress's codec.
+
+| Target | Final | Measured cause | Attempts |
+|---|---|---|---|
+| 8.7 GB, 1% changed, to a token: 1.0 s with AVX2; 0.75 s and 1.4 memcpys with AVX-512 | 2.50 s (2.25-2.80), or 4-5 memcpys. That size never ran with AVX-512 | [The limit is 1.3 s](update-profile.md#the-limit), because the learner computes BLAKE3 twice. The host ends 0.5 s after the commit, asleep for as long as it runs | [A linear proof](linear-proof.md): 3.2 to 2.5 s. [`trust_hosts`](linear-proof.md#blocking-or-latency): 0.2 s less, but forgeable. [Batches on the host](update-profile.md#attempts): no gain. No `SCHED_BATCH`: 2.07 s, but not shown to keep P7 |
+| The learner is blocked for 0.25 s | 0.50 s (0.40-0.55) | Reading the tensors and the base takes 0.32 s at the memory's rate. The comparison keeps 80% of the cores busy | [Hashing afterward](linear-proof.md#blocking-or-latency): 1.55 to 0.63 s. [No sender meanwhile](update-profile.md#attempts): 0.50 s |
+| The learner uses 0.55 CPU-seconds per GB | 1.49, with the profile's calls; 1.1 on the Xeon | [Comparing 0.37, encoding 0.10, the two hashes 0.46 and 0.49](update-profile.md#the-phases) | [The linear proof](linear-proof.md#the-checksum) in place of a second rebuild. [Hashing while comparing](linear-proof.md#blocking-or-latency): 0.16 less on the Xeon, and no gain with AVX2 |
+| The host uses 0.45 CPU-seconds per GB | 0.51*; 0.42-0.47 on the Xeon, with 2.2 GB | BLAKE3 alone takes 0.3-0.55 with AVX2 | [One pass; spread prefetches](host-path.md#sparse): 0.52 to 0.35 on one core of the Xeon. [Prepared slots](pacing.md#sparse-updates-on-saturated-hosts): 11% less, for 45% more in all |
+| Twice the speed of ModelExpress's codec at 1 GiB; four times at 8 GiB | 0.59 s* against 0.33 s, or 0.56x. 8 GiB was not compared | Twice would be 0.17 s. [On eight cores](#smaller-updates), learner and host need 1.6 CPU-seconds, two thirds of them in three passes with BLAKE3. The codec has no network, disk or commit | [Kernels on threads](sparse-path.md#each-change-by-itself): encoding 3.0 to 8.2 GB/s. [The linear proof](linear-proof.md#blocking-or-latency): the commit from 0.52 to 0.36 s, and the token unchanged |
+| Sparse 256 MiB, 32 hosts: 0.4 s | 0.41 s* (0.40-0.46) | [With eight hosts](#smaller-updates), CPU time: the hosts wait for the cores that they share with the learner's second hash. 32 were not profiled | [16 chunks instead of 64](data-path.md#streaming-in-place-of-pulling). [Kernels from 128 MiB; one pass](host-path.md#sparse): 0.66-0.74 to 0.41 s, with other changes |
+| Dense 1 GiB, 8 hosts at 10 Gbit/s: faster than Gloo | 1.61 s* against 1.10 s | The upload to the origins: every host finishes within 0.05 s of the commit. [Origins spend 2.6-4.4 CPU-seconds](#smaller-updates) on tmpfs, where [four threads write 1.8-3.2 GB/s](host-path.md#dense-origins) | [Allocating outside the pack's lock; reading into the slot](host-path.md#dense-reading-into-the-slot): 4.46 to 1.61 s. [`O_DIRECT`; `sendfile`](dense-path.md). [Touching the memory first](host-path.md#results): no gain |
+| Dense into one host: 10 GB/s | 6 GB/s* on the Xeon | A lone host has three streams, and loopback moves at most 3.9 GB/s on each. A GB costs 0.68 CPU-seconds | [Reading into the slot; hashing on an idle thread; longer reads](host-path.md#dense-reading-into-the-slot): 3.2 to 6 GB/s |
+| With TLS: 5 GB/s, or the library's bound | A host received 1.0 GB/s* on the Xeon. The bound is 1.2-1.7 | `ssl` returns 16 KiB per call, and hands the GIL over each time | [Three readers at a time](host-path.md#tls): 0.55 to 1.2 GB/s on eight streams. AES-GCM in messages of 1 MiB: 2.3 GB/s, but it is not TLS |
+| Saturated hosts, sparse: 4 s, and none of 60 below 85% | 7.9 s*; 1 of 24 mixed updates was below | [3% of a core gives 0.09 CPU-seconds in 4 s](pacing.md#sparse-updates-on-saturated-hosts), and an update needs 0.16 | A share of 4.5%: 3.8 s, but 5 of 60 below 85%. Prepared slots: 11% less CPU time. The kernels: 40% less |
+| A CUDA learner, 15 GB: blocked for 50 ms | Never run on a GPU | [30 ms is derived](device-learner.md#design) from the memory traffic | |
+
+### Smaller updates
+
+One run each on eight cores of the Xeon, which all processes shared.
+
+| Command in `benchmarks/` | Result |
+|---|---|
+| `update_profile.py --model-mib 1024` | Blocked 0.06 s, commit 0.31 s, token 0.43 s (0.31-0.50). CPU-seconds: compare 0.31, encode 0.15, hash 0.31, hash again 0.35, host 0.44 |
+| `update_profile.py --model-mib 256 --agent-count 8 --link-mbit 1000` | The last chunk is encoded after 0.13 s; commit 0.25 s, token 0.32 s (0.28-0.34). The hosts run for 0.92 s in all, and wait 1.45 s for a core |
+| `TMPDIR=/dev/shm update_cost.py --agent-count 2 --link-mbit 10000 --model-mib 1024 --update dense` | Commit 3.2 s (2.5-3.2), and the hosts within 0.01 s. CPU-seconds: an origin 3.9 (2.6-4.4), an agent 1.0, the minimal relay 1.06. On one shared disk instead: 2.9 s (2.5-3.0), and an origin 1.5 |
+
+## The first comparison
+
+The rest of this page is from the data path's first version.
 `benchmarks/targets.py --run-count 1` on a 32-core AMD EPYC virtual machine that ran nothing else, with
 default settings. Old is `bffed30`, run by the new scripts with aliases for the moved modules. No run was
 dropped or repeated. "Wait" is the seconds for which the virtual CPUs waited for the physical ones.
 
-## Against the targets
+### Against its targets
 Medians of the runs below. An old figure in brackets is the issue's or the manual's, not measured again.
 
 | Measure | Old | New | Target | Result |
@@ -87,7 +119,7 @@ Three updates each, with a wait of 1.2 s in total. The old commit was not run.
 cases with 5% and 20% changed and with the `mixed` and `moe` layouts did not start.
 
 ## 64 machines
-One run on each of two clusters; [performance.md](../docs/performance.md#64-machines) has the command.
+One run on each of two clusters; [the earlier performance page](performance-before-0.2.md#64-machines) has the command.
 
 | Commit | Dense | Sparse | libtorrent | Ratio |
 |---|---|---|---|---|

@@ -38,7 +38,7 @@ links bound both releases: 2.49 (2.42-2.60) s against 2.60 (2.44-3.17) before, a
 
 ## Receiving into the slot
 
-Not adopted. A prototype saved 11% of an agent's CPU time and no wall time, and needs revocable reservations, because unverified bytes reach the slot.
+[Adopted later](host-path.md#dense-reading-into-the-slot). A first prototype saved 11% of an agent's CPU time and no wall time, and needs revocable reservations, because unverified bytes reach the slot.
 
 The prototype had once failed `test_staged_version_that_never_commits_is_never_served`. That test failed 1 of 32 runs with it, and 1 of 33 without, in the
 same way: the learner that should pause had committed. It sent SIGSTOP to its process from a thread other than the main one. In a small program such a thread

@@ -31,3 +31,14 @@ each). TRL discards a group whose rewards are equal, so the first wastes fewer r
   but 0.10 never reads its option `checkpoint_manager_class`.
 - **No Ray in tests.** Ray 2.61's usage module can query cloud metadata addresses before it checks whether statistics are enabled. The
   tests run verl's manager and workers over a process pool instead.
+
+## verl's shard export and delta flushes
+With whole tensors, every trainer rank gathers the model, and every rollout worker copies it to its device. verl 0.10 has a hook against each. Both are options, because neither fits every job:
+the FSDP export casts everything to bfloat16 and skips LoRA and quantization, Megatron's has other names and layouts, and only the SGLang adapter takes `delta_flush`.
+
+- verl's own delta export was not used. It keeps a second base, and its changes have no checksum of the result.
+- The agent can list a version's changed offsets without reading it, but only as a hint, and verl's loader verifies nothing. So a worker compares two verified versions.
+- The ranks of a server gather each flush, so their numbers of flushes must agree even if one host has lost the base. Flushes therefore follow the tensors' sizes, not the changes.
+- Only a server's first rank learns that a flush failed. So a version becomes the base in `finalize`, which verl calls after every worker has succeeded.
+
+No time was measured: no rollout server runs here.

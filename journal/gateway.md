@@ -70,7 +70,7 @@ One later run with eight processes took 5.04 s and 6.0 CPU-seconds while the mac
 
 | Question | Choice | Rejected, and why (reasoned, not measured) |
 |---|---|---|
-| Division of the work | Whole gateways, each with a link to every worker | HTTP processes around one routing process: links and relaying would stay on one core |
+| Division of the work | Whole gateways, each with its own links to workers | HTTP processes around one routing process: links and relaying would stay on one core |
 | The port | Children inherit the socket, and the kernel kills them with their parent | `SO_REUSEPORT`: a second gateway would bind silently, and a paused process would keep its share of new connections |
 | When children start | One process per 250 workers or 2,000 requests | One per core: every small cluster pays. By load alone: the burst is over before a child has dialed |
 | Routes, load and the request limit | Shared memory without locks | Private state: with four separate gateways, prefix hits fall from 87% to 76% (affinity.md) |
@@ -80,6 +80,50 @@ One later run with eight processes took 5.04 s and 6.0 CPU-seconds while the mac
 - **Batch intervals.** Four processes first used 1.25 cores after the burst, twice as much as one. A link learned the interval only with a new
   stream, and most links now have one, so the early streams were never batched. Links now get each change of over 25%, which gave 1.0-1.2 cores.
   The last three rows include it. The rest is probably frames: streams on different links share none.
+
+## Zones
+A gateway sent 33 of 40 requests to other regions, past an idle worker in its own. With `--zone`, the worker table has an index for the zone and one for the rest, and asks them in that order.
+The first attempt fell back to the index of all workers. With a full zone, its evenly spaced samples sometimes hit only that zone's workers.
+"Full" is 128 samples at their capacity, so 0.1% of requests leave a zone in which 95% of the workers are full (calculated). A scan would be exact, and take milliseconds per request just when the zone is full.
+
+## Links on demand
+Every process linked to every worker. Measured in one process against 8,000 idle link servers, one run each:
+
+| | Links | Memory | CPU time to dial them | Idle |
+|---|---|---|---|---|
+| Every worker | 8,000 | 172 MiB | 8.4 s | 0.044 cores |
+| 2,048 spare links | 2,048 | 45 MiB | 2.1 s | 0.019 cores |
+
+An idle link costs more than before, because it is checked four times a second instead of twice. On an idle fleet, each of 20,000 choices for a new request was a linked worker.
+A session's turn must reach its own worker from any process, so a fixed subset cannot serve it, and a hard limit would make most turns pay a dial of 1 ms. A link therefore stays for 60 s after its last
+request. At worst a busy process links to its whole zone, which is a third of the fleet in three regions. Only cells would lower that. A run with 8,000 real workers did not start on one machine, with either code.
+
+## Hung hosts
+A silent worker was given up after 4 s, and the target for the slowest 1% of stalls is 2.5 s. A shorter timeout alone also hands off the requests of a worker that is only blocked. So after 1.25 s of
+silence the gateway dials the worker's agent. If the agent answers, the worker keeps its 4 s. If not, the host is gone: its requests move at 2 s, and its other workers get none until they answer.
+
+`python -m benchmarks.host_stall`: 6 hosts in namespaces with 2 workers each, and 600 streams of 10 tokens/s on each of three gateways, which see the same faults. "Saturated" adds 8 busy processes to each host's one core,
+with 300 streams. The figures are the 99th percentile of each stream's longest gap, in seconds, and are measured.
+
+| Fault | Before | Before, with a timeout of 2 s | With the agent's answer |
+|---|---|---|---|
+| SIGSTOP of a host | 4.37, 4.62, 4.62 | 2.34, 2.58, 2.57 | 2.04, 1.94, 2.11 |
+| Partition | 4.52, 4.55, 4.16 | 2.46, 2.50, 2.55 | 2.01, 2.07, 1.96 |
+| SIGSTOP, saturated | 4.33, 4.70, 4.60 | 2.57, 2.31, 2.16 | 2.13, 2.12, 2.02 |
+| Partition, saturated | 4.65, 4.62, 4.66 | 2.27, 2.24, 2.23 | 2.03, 1.98, 2.16 |
+| False hand-offs: a host's workers pause for 3 s | 0, 0, 0 | 87, 116, 130 | 0, 0, 0 |
+| False hand-offs: a whole host pauses for 1 s | 0, 0 | 0, 0 | 0, 0 |
+| False hand-offs: dense updates on saturated hosts | 0, 0, 0 | 0, 0, 0 | 0, 0, 0 |
+
+- **The first attempt** took 2.7-3.6 s with 1,000 streams of 4 tokens/s, while other jobs shared its cores. Silence is counted in checks, and a busy loop stretched each one. Checks now keep a fixed rate, and still
+  do not make up for a pause. The workload changed too, so that gain is not isolated.
+- **After dense updates** the same attempt had stalls of 6.6-7.3 s, probably because the host was an old version's only holder, which a gateway reported only after 5 s. It now reports a silent host at once. Three faults after updates then took 1.96-2.21 s, with 200 streams.
+- **What it costs.** A whole host that pauses for 2-4 s now hands off its requests, as does one that pauses for 1 s right at a ping. No detector can tell that from a hang within 2.5 s. A worker that hangs beside a live agent still takes 4 s.
+- **The agent's silence alone was no evidence.** Behind a firewall that hides the agents, a 3 s pause of a host's workers handed off all their streams (10 and 12 of 60). The gateway now also opens a plain TCP connection to both ports, which a kernel
+  accepts for a blocked process. A host is silent if neither accepts, or if the agent's port accepts and the agent does not answer. The same pause then handed off none, and a hang or partition took 2.03-2.16 s.
+- **A request that cannot move** was aborted by a pause that it used to outlast. The worker now marks its tokens, and such a request keeps the link for the whole timeout.
+- **Many hosts at once.** With 15 of 16 hosts cut off from the gateway, 2 streams tried one idle link after another: their longest stalls were 13.2, 9.4 and 15.2 s, and three were aborted. A silent host now causes a ping on every link, which gave 5.0-5.1 s, and no abort.
+- **What it leaves.** A stream's gap also has the batch interval, which reaches 2 s at 10,000 requests on a gateway, and the prefill on the next worker.
 
 ## Headroom
 The profile of a short request is flat: aiohttp's parsing, routing and writing and the event loop take over half, and no function of ours

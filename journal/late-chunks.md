@@ -49,6 +49,38 @@ so little changes. With two of 8 relays slow, 64 MiB took 1.25-1.41 s before and
 with two failed, 0.77-2.48 s and 0.77-1.31 s (one run each, concurrently). The fastest origin's wait
 counts, so that one slow origin delays nothing.
 
+## A hung origin
+
+With one origin of three stopped by SIGSTOP, every dense update of 48 MiB to four hosts took 7-8 s.
+The origins had it after 0.5 s. A trace of the subscriptions showed that each host had two thirds
+after 1.1-1.3 s, and then took the hung origin's 16 chunks from the others ever more slowly: the last
+ones singly, 1.0-2.3 s apart.
+
+A parent may keep `LATE_MULTIPLE` times the share that the typical parent had left a second earlier
+(when paced), rounded up. But every tree's root lacked the same origin's chunks, so the typical
+parent, a relay, waited for that origin too. Its share fell only as the other roots moved chunks, and
+each root waited for the others. The origin never ranked last, because it had offered nothing.
+
+A chunk is now late if another origin offers it and its parent is an origin that offers nothing and
+has been silent for the origins' timeout. This was the only attempt.
+
+Measured on 4 Gbit/s links of a shared machine, in three alternating runs of three updates before the
+pause and three during it, from the publish call to the last host:
+
+| | No fault | One origin paused |
+|---|---|---|
+| Before | 0.6-2.3 s | 7.1-8.6 s, median 8.0 s |
+| After | 0.6-1.8 s | 0.7-3.4 s, median 2.9 s |
+
+By the constants, what remains is `PACED_LATE_SECONDS` before the first query, and four or five paced
+ticks in which the windows double. A download remembers nothing of the previous one, so each pays it.
+
+Simulated with 4 and 40 hosts, the four kinds of update and means of 3 seeds, a hung origin's updates
+take 4-41% less time. With no fault, or a slow, mute or dead origin, the times and the origins' copies
+are unchanged, as are the four scenarios of `benchmarks/zone_copies.py` with 200 hosts. So an origin
+that hangs after its first offer can still delay that one update as before. Measured behind a
+200 Mbit/s zone link with 8 hosts, the rule applied to no chunk in 12 updates.
+
 ## The fallback to the origins
 
 A host dialed the origins only after 2 s without any byte. With six of a zone's eight roots lost or

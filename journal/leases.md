@@ -45,7 +45,7 @@ round trip never got a lease. Short leases expose this; the timeout is now a qua
 32 shared cores, load average 8 to 97. Delay by a dead host at 3 s: 0.00, 0.01, 0.00 s at low load;
 0.53, 0.08, 0, 0 s at high load; at 1 s: 3.2, 4.1, 4.1 s.
 
-`benchmarks/control_plane_scale.py`, `--interval-seconds 3`, the busiest origin's cores, one run each:
+`benchmarks/control_plane_scale.py` as it then was, with a version every 3 s, the busiest origin's cores, one run each:
 
 | Hosts (per driver process) | Idle, before and after | Publishing, before and after | Lapses after |
 |---|---|---|---|

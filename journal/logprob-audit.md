@@ -34,3 +34,14 @@ full learning rate, from a point on the bfloat16 grid. [The manual](../docs/audi
 
 At the learning rates of RL, a step is 20 to 200 times smaller than the server's rounding, so no tolerance separates neighbors. Asking which of two versions
 is nearer works at 1e-4, where the tolerance finds nothing, but is near chance at 1e-5 and triples the work. It was not built.
+
+## Outputs that are sensitive to rounding
+
+A user's trial had two honest outputs on a repetitive 924-token prompt called mismatched. The limits above come from ordinary prompts of one model, and the rounding error depends on both.
+A larger T would lose sensitivity everywhere, so the audit measures the error of the record itself: it scores the same tokens in bfloat16, only after a difference.
+
+Measured with distilgpt2 on 14 repetitive prompts of 924 tokens and 16 output tokens. The stand-in for the server was transformers in bfloat16 with eager attention and a cache, not vLLM.
+Its mean difference from float32 ranged from 0.000 to 0.043 between prompts, and followed the audit's own bfloat16 error: the ratio was at most 2.3 for the mean, and 4.2 for the largest difference
+(from values rounded to three decimals). The factors are 3 and 5. None of these 14 exceeded the default tolerance, so the trial's own case was not reproduced; the test uses a small model with sharpened attention.
+
+The cost: a wrong version whose difference lies between T and 3 times the rounding error is now invalid instead of mismatched. Both have a nonzero exit status and a finding.

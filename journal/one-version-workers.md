@@ -85,7 +85,7 @@ so one of them keeps each kept version's files, and its worker is the first choi
 ## Runs on a shared machine
 
 The first two full runs shared 32 cores with other work. They gave means of 97.6% and 100.2%, and worst seconds of 91.2% and 80.0%; in the
-second, the load average reached 200 and had lowered the baseline. The figures in `docs/performance.md` are three later runs with new seeds, each
+second, the load average reached 200 and had lowered the baseline. The figures in [the earlier performance page](performance-before-0.2.md#engines-that-hold-one-version) are three later runs with new seeds, each
 alone on a machine.
 
 ## Limits, simulated
@@ -100,3 +100,24 @@ alone on a machine.
 
 Moving the key-value cache with a request would remove the prefill, and with it most of these limits.
 A planning round during a rollout took 32 ms of CPU time for 2,000 workers and 180 ms for 10,000 (measured).
+
+## Measured with reload permits
+
+The manual had these figures until [the allocator](allocator.md) replaced the permits.
+
+`update_policies.py --in-place`, which `version_allocation.py` has replaced, ran 64 stand-in workers with 20 requests each, and published 12 versions 90 s apart.
+A load takes 1.8 s. Request lengths are log-normal, with a median of 30 s and a maximum of 630 s. Each token of a prompt or a hand-off stops its
+whole engine for 0.2% of a step, as at 20,000 prefill tokens a second and 25 ms a step. A step takes the same time at any batch size.
+
+| Policy | Mean | Worst second | Aborts |
+|---|---|---|---|
+| weightcast, three runs; the worst is plotted | 97.3-97.6% | 87.7, 90.2 and 90.7% | 0 |
+| Pause the fleet, which mixes versions | 97.6% | 0% | 0 |
+| Drain each worker, until its host needs the slot | 43.0% | 14.8% | 385 |
+
+![Throughput under each policy, and the number of keepers](in-place-policies.png)
+
+Every worker that kept no old version served the new one within 24.6 s. On average 33 to 34 workers were [keepers](../docs/retention.md#engines-that-hold-one-version),
+and at most 44. Outputs spanned up to 9 versions, and all 68,992 passed the audit. Each run had an eight-core AMD EPYC virtual machine
+to itself. Steal time was 0.5%, 0.8% and 6.4% in the three runs, in the table's order, and 2.4% and 0.5% for the other policies.
+[The journal](#limits-simulated) lists loads that miss 85% in simulation.

@@ -106,7 +106,7 @@ against 1.0 to 1.1 with 8 MiB. No descriptor limit was reached. At 30 threads a 
 
 ## Start-up
 
-`benchmarks/startup.py` gives the figures in [the manual](../docs/operations.md#start-up-times). No
+`benchmarks/startup.py` gives the figures in [the manual](runs-before-0.2.md#start-up-times). No
 role waits for a timer. On loaded cores, importing aiohttp took 170-230 ms of CPU in a worker or
 gateway, numpy 160 ms in an agent, typer 35-55 ms everywhere, and weightcast itself 12-95 ms. Each
 role already imports only what it uses, so nothing was changed.

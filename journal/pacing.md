@@ -20,6 +20,7 @@ Threads use the spare CPU time or, if that is too little, the even rate that end
 |---|---|---|
 | A minimum of 2%, charged by thread time alone | 12 updates, the lowest 88%. Dense ones lost about 10% in their first seconds and 3% later, probably because a send only fills a buffer | Senders are charged 0.5 ms per MiB, and the minimum is 3%. The first second is still the worst in about half of the dense updates, so the gain is unproven |
 | The deadline at the commit that brings a host to the lag limit | 1-2% of requests refused at one version a second, and skipped versions | Half an interval earlier: none refused |
+| The rate recomputed only every 0.2 s | The first rate is the spare one, so a nearer deadline was missed by up to 0.2 s. A simulated busy host with a version every 0.22 s began to refuse 54 times in 16 runs, and in one other run it never stopped | Recomputed after a quarter of the remaining time: 14 times, counting each run's first catch-up |
 | Rebuild threads started by a stream, at its niceness | Beside one busy process, 0 of 586 requests admitted | Started with the agent: 626 of 626. Starting them from the event loop made rebuilding depend on that loop |
 | Streams always at niceness 0 | Paced inference fell to 84-88% in the worst second, against 96% at niceness 10 (2-14% steal time) | Niceness 0 only after the deadline. Without that, a simulated busy host never caught up with dense updates |
 | A simulated update of 7% of a core, with allocation steps of 60 ms | The estimated rate overshot to 11%, and one window had 15.1% | None. The schedule `even_rate` enforces 5%, and the documented limit is 4% |
@@ -217,7 +218,7 @@ The lowest seconds, in percent. The control is over its value in the higher base
 
 Three runs of `benchmarks/consecutive_updates.py` at `b8c930f`, with order seeds 1 to 3 on a quiet 32-core AMD EPYC
 virtual machine, each reached a timeout of 900 s. We expected about 720 s. The script prints only at its end, so they left no figure.
-[Three runs of 8 updates](../docs/performance.md#inference-that-saturates-every-core) at `a252137` then finished. Their sparse updates took 7.9 s instead of 4.4 s, and uneven ones 11.3 s instead of 6.4 s,
+[Three runs of 8 updates](performance-before-0.2.md#inference-that-saturates-every-core) at `a252137` then finished. Their sparse updates took 7.9 s instead of 4.4 s, and uneven ones 11.3 s instead of 6.4 s,
 which by extrapolation adds about 160 s to 60 updates. So slower updates probably explain the timeouts. The two sets did not alternate.
  Five updates on two hosts of an overloaded machine did finish, the slowest in 21.6 s. Two missed P7, but that run's last baseline was 251% of its first.
 
@@ -230,3 +231,35 @@ which by extrapolation adds about 160 s to 60 updates. So slower updates probabl
 
 The later commit was slower in each pair, but the ranges overlap. The second row replaces 0.73 s (0.70-0.79), from nine runs of protocol version 5.
 The cases `namespaces` and `agent-cpu` followed in the same runs and gave no figure: a timeout of 95 s ended each run, and the last two lacked memory for `namespaces`, probably because of files that the earlier ones left.
+
+## Sparse updates on saturated hosts
+
+At 3% of a core, with the ramp, 4 s permit 0.09 CPU seconds. BLAKE3 alone takes 0.06 for 256 MiB, and the whole update about 0.16, so no faster code reaches 4 s at that share.
+The 3% and the ramp allow for costs that no thread is charged: interrupts, and filling the sockets' buffers. A sparse update moves 1% of the bytes, so I gave it 4.5% from its start.
+It also uses [the kernels](host-path.md#sparse), which save 40%.
+
+| Run, all with 8 hosts and 256 MiB | Time | Below 85% |
+|---|---|---|
+| 60 updates on a quiet AMD EPYC | 3.8 s (2.8-5.1) | 5, with 73.5, 76.7, 80.7, 82.5 and 84.6%; no steal time, and the control at 99-103% |
+| 5 updates on another, with about 1% steal time | 4.6 s (4.0-5.8) | 2, with 68 and 82% |
+| 14 updates on a Xeon that other jobs shared | 3.9 s (2.7-5.7) | 7, the lowest with 42%; the control varied from 88 to 121% |
+
+**P7 is missed, more often than at 3%,** where 12 sparse updates had at least 85.5%. The two did not alternate, and much else changed between them. An agent's whole update costs 0.16 s, so its
+CPU time cannot explain a loss of 26% in one second. The five misses were among the faster updates, so the hosts may have switched together, and [run out of requests](#what-is-left). That is untested.
+
+A comparison on the two halves of a Xeon, with 24 updates each, did not decide it. At 4.5% the median time was 5.3 s, and 11 updates missed P7. At 3% it was 9.1 s, and 22 missed,
+but that run's last baseline was 32% above its first, because the other run had ended; against the first baseline, about 8 did. The control varied from 84 to 131%.
+
+**The larger share is reverted,** because P7 ranks above this target and the only quiet run speaks against it. The 4 s are therefore missed. `experiments/override_constants` with
+`broadcast.state.pacing.MIN_SPARE_SHARE=0.045` and `MIN_RAMP_SHARE=1` restores it for a run of sparse updates. The next step is to alternate the two on a quiet machine.
+
+**Prepared slots** (`experiments/prepared_slots`) copy the newest version into a spare slot between updates, and patch that in place. BLAKE3 must still read every byte
+afterward, and it already hides most of the copy. On one core of a Xeon, a chunk then takes 0.31 CPU seconds per GB instead of 0.35, after 0.20 for the preparation.
+That is 11% off the update for 45% more work in all, and a slot that holds no old version. They are not the default, and were not run on saturated hosts.
+
+## Load that the update itself causes
+
+A learner, an origin or other agents on a host's cores counted as inference, so an update throttled itself from the first sample after its start. Now its first two samples lower no rate,
+unless the previous sample was ignored too. A host that was saturated before is unaffected, and inference that begins with the update is noticed within a second.
+With a learner, three origins and a host on 16 cores, and 4 GiB, no update of four was paced, and they took 0.80-1.43 s. Counting every sample, two were paced, and they took 0.96-1.86 s.
+That is one run each, and the second had more steal time.

@@ -12,14 +12,20 @@ from weightcast.devtools.bench.workload import UpdateKind
 TIMEOUT = timedelta(minutes=20)
 
 
+class Update(msgspec.Struct, frozen=True):
+    kind: UpdateKind
+    changed_fraction: float = 0.01
+
+
 class Plan(msgspec.Struct, frozen=True):
     size_bytes: int
     rank_count: int
     partition_count: int
     is_partitioned_by_stage: bool
-    kinds: list[UpdateKind]  # Of each version, the first included.
+    updates: list[Update]  # Of each version, the first included.
     seed: int
     timeout_seconds: float
+    trusts_hosts: bool
 
 
 class RankTiming(msgspec.Struct, frozen=True):
@@ -27,6 +33,7 @@ class RankTiming(msgspec.Struct, frozen=True):
     digest: str
     blocked_seconds: float
     commit_seconds: float
+    cpu_seconds: float
     encoded_bytes: int
     uploaded_bytes: int
     steal_share: float
@@ -42,6 +49,10 @@ class Output(msgspec.Struct, frozen=True, array_like=True):
 class Verdict(msgspec.Struct, frozen=True):
     step_counts: list[int]  # By the partition in which the step's window starts.
     mismatch_count: int
+
+
+def format_request_id(step: int) -> str:
+    return f"step-{step}"
 
 
 class Exchange:

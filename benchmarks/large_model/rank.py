@@ -11,7 +11,8 @@ import time
 from bisect import bisect_right
 from itertools import accumulate
 
-from exchange import TIMEOUT, Exchange, Output, Plan, RankTiming, Verdict
+from exchange import TIMEOUT, Exchange, Output, Plan, RankTiming, Update, Verdict, format_request_id
+from msgspec.structs import replace
 from torch import distributed
 from xxhash import xxh3_128_digest
 
@@ -23,6 +24,11 @@ from weightcast.devtools.bench.workload import ModelSpec
 from weightcast.tensors.partitioning import Partitioning
 
 MAX_STEP_READ_BYTES = 1 * MIB
+
+
+def apply_update(model: SyntheticModel, update: Update) -> None:
+    model.spec = replace(model.spec, changed_fraction=update.changed_fraction)
+    model.apply_update(update.kind)
 
 
 class Rank:
@@ -40,15 +46,17 @@ class Rank:
     def publish_versions(self) -> None:
         model = SyntheticModel(self._spec)
         with weightcast.DistributedPublisher(
-            partition_count=self.plan.partition_count, partition_of=self._partition_of
+            partition_count=self.plan.partition_count,
+            partition_of=self._partition_of,
+            trust_hosts=self.plan.trusts_hosts,
         ) as publisher:
-            for step, kind in enumerate(self.plan.kinds):
-                model.apply_update(kind)
+            for step, update in enumerate(self.plan.updates):
+                apply_update(model, update)
                 self._checksums.append(xxh3_128_digest(model.elements))
                 tensors = self._get_tensors(model)
                 self._exchange.set_value(f"ready/{step}/{self._index}")
                 self._exchange.wait_for_value(f"start/{step}")
-                timing = self._publish_version(publisher, tensors, is_first=step == 0)
+                timing = self._publish_version(publisher, tensors, step)
                 self._exchange.set_value(f"timing/{step}/{self._index}", timing)
             self._exchange.wait_for_value("end")
 
@@ -65,8 +73,8 @@ class Rank:
         self._tensor_ends = list(accumulate(lengths.values()))
         self._tensor_partitions = [indexes.get(name, 0) for name in lengths]
         next_rank = (self._index + 1) % self.plan.rank_count
-        for step, kind in enumerate(self.plan.kinds):
-            model.apply_update(kind)
+        for step, update in enumerate(self.plan.updates):
+            apply_update(model, update)
             if xxh3_128_digest(model.elements) != self._checksums[step]:
                 raise RuntimeError(f"the tensors of {step=} differ from those that were published")
             weights = model.elements.data.cast("B")
@@ -82,12 +90,15 @@ class Rank:
     def _get_stage_partition(self, name: str) -> int:
         return int(name.split(".")[1]) * self.plan.partition_count // self.plan.rank_count
 
-    def _publish_version(self, publisher, tensors, *, is_first: bool) -> RankTiming:
+    def _publish_version(self, publisher, tensors, step: int) -> RankTiming:
         encoded_bytes, uploaded_bytes = publisher.encoded_bytes, publisher.uploaded_bytes
         cores = tuple(os.sched_getaffinity(0))
+        cpu_seconds = time.process_time()
         steal_seconds, start_seconds = read_steal_seconds(cores), time.monotonic()
         future = publisher.publish_async(
-            tensors, allow_schema_change=is_first, timeout_seconds=self.plan.timeout_seconds
+            tensors,
+            metadata={"request_id": format_request_id(step)},
+            timeout_seconds=self.plan.timeout_seconds,
         )
         blocked_seconds = time.monotonic() - start_seconds
         published = future.result()
@@ -97,6 +108,7 @@ class Rank:
             published.digest,
             blocked_seconds,
             commit_seconds,
+            time.process_time() - cpu_seconds,
             publisher.encoded_bytes - encoded_bytes,
             publisher.uploaded_bytes - uploaded_bytes,
             (read_steal_seconds(cores) - steal_seconds) / commit_seconds,

@@ -1,4 +1,4 @@
-# From the repository's root: docker build --file deploy/kubernetes/vllm.Dockerfile --tag weightcast-vllm:0.2.0.dev0 .
+# From the repository's root: docker build --file deploy/kubernetes/vllm.Dockerfile --tag weightcast-vllm:0.2.0 .
 FROM vllm/vllm-openai:v0.32.0
 COPY pyproject.toml README.md LICENSE /source/
 COPY src /source/src

@@ -12,7 +12,7 @@ spec:
         - name: agent
         - name: vllm
           restartPolicy: Always # It stops after the worker, and before the agent.
-          image: weightcast-vllm:0.2.0.dev0
+          image: weightcast-vllm:0.2.0
           args: # It waits for the first version, and starts from the agent's copy.
             - vllm
             - --agent-directory=/slots/agent

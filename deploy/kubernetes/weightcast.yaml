@@ -5,7 +5,7 @@ kind: ConfigMap
 metadata:
   name: weightcast
 data:
-  WEIGHTCAST_ORIGINS: "origin-0.origin:7000,origin-1.origin:7000,origin-2.origin:7000"
+  WEIGHTCAST_ORIGINS: "origin-0.origin:7000,origin-1.origin:7000,origin-2.origin:7000,origin-3.origin:7000,origin-4.origin:7000"
   WEIGHTCAST_TLS_CA_FILE: /tls/ca.crt
   WEIGHTCAST_TLS_CERTIFICATE_FILE: /tls/tls.crt
   WEIGHTCAST_TLS_KEY_FILE: /tls/tls.key
@@ -26,7 +26,7 @@ metadata:
   name: origin
 spec:
   serviceName: origin
-  replicas: 3
+  replicas: 5
   podManagementPolicy: Parallel # For the first start. Updates still replace one pod at a time.
   selector:
     matchLabels: {app: weightcast, role: origin}
@@ -44,7 +44,7 @@ spec:
                 matchLabels: {app: weightcast, role: origin}
       containers:
         - name: origin
-          image: weightcast:0.2.0.dev0
+          image: weightcast:0.2.0
           args:
             - origin
             - --listen=0.0.0.0:7000
@@ -98,7 +98,7 @@ spec:
       securityContext: {runAsNonRoot: true}
       containers:
         - name: init
-          image: weightcast:0.2.0.dev0
+          image: weightcast:0.2.0
           args: [init]
           envFrom: [{configMapRef: {name: weightcast}}]
           env:
@@ -141,7 +141,7 @@ spec:
       initContainers:
         - name: agent
           restartPolicy: Always # A sidecar: it stops after the worker has handed off its requests.
-          image: weightcast:0.2.0.dev0
+          image: weightcast:0.2.0
           args:
             - agent
             - --listen=0.0.0.0:7001
@@ -161,7 +161,7 @@ spec:
           volumeMounts: [{name: slots, mountPath: /slots}, {name: tls, mountPath: /tls}]
       containers:
         - name: worker
-          image: weightcast:0.2.0.dev0
+          image: weightcast:0.2.0
           args:
             - worker
             - --listen=0.0.0.0:7100
@@ -212,7 +212,7 @@ spec:
       terminationGracePeriodSeconds: 920
       containers:
         - name: gateway
-          image: weightcast:0.2.0.dev0
+          image: weightcast:0.2.0
           # The drain outlasts any request, because it equals the cluster's max_pin_seconds.
           args: [gateway, "--listen=0.0.0.0:7200", --drain-timeout-seconds=900]
           envFrom: [{configMapRef: {name: weightcast}}]

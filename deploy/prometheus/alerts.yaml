@@ -26,46 +26,46 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} reaches no origin and learns of no new worker"
       - alert: WeightcastHostsLag
-        expr: max(weightcast_origin_fleet_max_lag_versions) > 1
+        expr: max by (model) (weightcast_origin_fleet_max_lag_versions) > 1
         for: 1m
         annotations:
           summary: "The slowest worker is {{ $value }} versions behind"
       - alert: WeightcastHostsRefuse
         # Some host is always reloading in a large fleet; WeightcastEnginesFail covers failures.
-        expr: max by (code) (weightcast_origin_fleet_refusing_hosts{code!="workers_refuse"}) > 0
+        expr: max by (code, model) (weightcast_origin_fleet_refusing_hosts{code!="workers_refuse"}) > 0
         for: 5m
         annotations:
           summary: "{{ $value }} hosts refuse new requests with {{ $labels.code }}"
       - alert: WeightcastNoWorkerAdmits
         expr: |
-          (max(weightcast_origin_fleet_admitting_hosts) == 0 and max(weightcast_origin_head_version) > 0)
+          (max by (model) (weightcast_origin_fleet_admitting_hosts) == 0 and max by (model) (weightcast_origin_head_version) > 0)
           or (weightcast_gateway_admitting_workers == 0 and weightcast_gateway_head_version > 0)
         for: 2m
         annotations:
           summary: "No worker admits new requests; a gateway's /health names the cause"
       - alert: WeightcastEnginesFail
-        expr: max(weightcast_origin_fleet_failing_workers) > 0
+        expr: max by (model) (weightcast_origin_fleet_failing_workers) > 0
         for: 1m
         annotations:
           summary: "{{ $value }} workers cannot load a version or hang; `weightcast status` has the errors"
       - alert: WeightcastUpdatesFail
-        expr: max(weightcast_origin_fleet_failing_hosts) > 0
+        expr: max by (model) (weightcast_origin_fleet_failing_hosts) > 0
         for: 1m
         annotations:
           summary: "{{ $value }} agents cannot update; `weightcast status` has the errors"
       - alert: WeightcastLinksFail
-        expr: max(weightcast_origin_fleet_link_error_hosts) > 0
+        expr: max by (model) (weightcast_origin_fleet_link_error_hosts) > 0
         for: 1m
         annotations:
           summary: "{{ $value }} agents cannot exchange chunks with other hosts; `weightcast status` has the errors"
       - alert: WeightcastPublishWaits
-        expr: max(weightcast_origin_publish_waiting) == 1 # It ends within one lease period.
+        expr: max by (model) (weightcast_origin_publish_waiting) == 1 # It ends within one lease period.
         annotations:
           summary: "A publish waits for a lease; `weightcast status` names the host"
       - alert: WeightcastRequestsAbort
         expr: |
           sum by (outcome) (rate(weightcast_gateway_requests_total{
-            outcome=~"version_.*|(pin|client)_timeout|.*_lost|not_resumable|memory_limit_exceeded|internal_error"}[5m]))
+            outcome=~"version_.*|(pin|client)_timeout|.*_lost|not_resumable|memory_limit_exceeded|internal_error|generation_failed"}[5m]))
           / scalar(sum(rate(weightcast_gateway_requests_total[5m]))) > 0.001
         annotations:
           summary: "Over 0.1% of requests end with {{ $labels.outcome }}"

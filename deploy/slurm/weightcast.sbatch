@@ -9,9 +9,10 @@
 #
 # usage: sbatch [--nodes=N] weightcast.sbatch LEARNER_COMMAND [ARGUMENT...]
 #
-# Starts origins on the first three nodes, an agent and WORKER_COUNT workers on every node, and a
-# gateway on the first, all with TLS. It then runs the learner with the WEIGHTCAST_* variables set,
-# and stops the cluster when the learner exits. `weightcast` must be on PATH on every node.
+# Starts origins on the first five nodes (three in a smaller job), an agent and WORKER_COUNT workers
+# on every node, and a gateway on the first, all with TLS. It then runs the learner with the
+# WEIGHTCAST_* variables set, and stops the cluster when the learner exits. `weightcast` must be on
+# PATH on every node.
 # Each start of the job, on any nodes, creates a new cluster that continues the archive.
 set -euo pipefail
 : "${1:?usage: sbatch weightcast.sbatch LEARNER_COMMAND [ARGUMENT...]}"
@@ -22,7 +23,7 @@ origin_directory=${ORIGIN_DIRECTORY:-$run_directory} # Better: a node-local disk
 agent_directory=/dev/shm/weightcast-job-$SLURM_JOB_ID
 start_id=$SLURM_JOB_ID.${SLURM_RESTART_COUNT:-0}
 mapfile -t nodes < <(scontrol show hostnames "$SLURM_JOB_NODELIST")
-origin_nodes=("${nodes[@]:0:3}")
+origin_nodes=("${nodes[@]:0:$((${#nodes[@]} < 5 ? 3 : 5))}")
 
 origins=$(printf '%s:7000,' "${origin_nodes[@]}")
 export WEIGHTCAST_ORIGINS=${origins%,} WEIGHTCAST_GATEWAY_URL=https://${nodes[0]}:7200

@@ -14,20 +14,48 @@ import queue
 import statistics
 import time
 from concurrent.futures import ThreadPoolExecutor
+from types import SimpleNamespace
 
 import numpy
 from xxhash import xxh3_128_digest
 
 from weightcast.codec.base_ranges import copy_bytes
-from weightcast.codec.delta_decoder import rebuild_content
+from weightcast.codec.delta_decoder import patch_and_hash, patch_by_leaf
 from weightcast.config import MIB
 from weightcast.format.encoding import Encoding
+from weightcast.format.linear_checksum import compute_linear_checksum
 from weightcast.format.manifest import MAX_CHUNK_SIZE as CHUNK_SIZE
+from weightcast.format.manifest import ChunkRange, Manifest
 from weightcast.kernels import loader
 from weightcast.publisher.file_pool import create_memory_file
-from weightcast.publisher.window_encoder import WindowEncoder, WindowJob
+from weightcast.publisher.window_encoder import WindowEncoder
 
 ROUND_COUNT = 4
+
+
+class ChunkEncoder:
+    """The product's encoder, with stand-ins for a snapshot and a base of one chunk."""
+
+    def __init__(self):
+        manifest = Manifest("", (), CHUNK_SIZE, is_sparse=True)
+        data = SimpleNamespace(manifest=manifest, files=(), get_range=lambda _: self._base)
+        self._version = SimpleNamespace(
+            data=data,
+            linear_checksums={},
+            read_changes=lambda _: None,
+            list_views=lambda *_: [self._content],
+            read_unit=lambda *_: self._base,
+            is_intact=lambda _: xxh3_128_digest(self._base) == self._base_checksum,
+            add_uncommitted_delta=lambda *_: None,
+        )
+        self._encoder = WindowEncoder(self._version, manifest, self._version)
+
+    def encode_chunk(self, content, base, base_checksum, linear_checksum):
+        window = ChunkRange(0, 0, CHUNK_SIZE)
+        self._content, self._base, self._base_checksum = content, base, base_checksum
+        self._version.linear_checksums[window] = linear_checksum
+        chunks = self._encoder.compare_window(window, may_be_dense=False, hashes_leaves=True)
+        return self._encoder.encode_window(chunks, compress=False)[0]
 
 
 class Workload:
@@ -40,21 +68,19 @@ class Workload:
         steps = generator.choice(numpy.array([0, 1, 65535], numpy.uint16), len(words), p=shares)
         self.offsets = range(0, size, CHUNK_SIZE)
         self.checksums = [xxh3_128_digest(item) for item in (words, words + steps)]
+        self._linear_checksums = [compute_linear_checksum(item) for item in (words, words + steps)]
         self._files = [create_memory_file(size) for _ in range(3)]
         self.base, *self.versions = (file.view for file in self._files)
         for file, content in zip(self._files, (words, words, words + steps), strict=True):
             numpy.frombuffer(file.view, numpy.uint16).reshape(-1, len(words))[:] = content
         self.payloads = {
-            index: self.encode_chunk(WindowEncoder(), self.versions[index][:CHUNK_SIZE], 0, index)
+            index: self.encode_chunk(ChunkEncoder(), self.versions[index][:CHUNK_SIZE], 0, index)
             for index in (1, 0)
         }
 
     def encode_chunk(self, encoder, content, offset, version_index):
-        base, checksums = self.base[offset:][:CHUNK_SIZE], (self.checksums[1 - version_index],)
-        job = WindowJob(
-            0, base, CHUNK_SIZE, False, base, CHUNK_SIZE, checksums, lambda *_: [content]
-        )
-        [result] = encoder.encode_window(job)
+        checksums = self.checksums[1 - version_index], self._linear_checksums[1 - version_index]
+        result = encoder.encode_chunk(content, self.base[offset:][:CHUNK_SIZE], *checksums)
         assert (result.encoding, result.row.checksum) == (
             Encoding.DELTA,
             self.checksums[version_index],
@@ -65,16 +91,15 @@ class Workload:
         base, output = (
             x[offset:][:CHUNK_SIZE] for x in (self.versions[1 - version_index], self.base)
         )
-        checksum = rebuild_content(self.payloads[version_index], base, output, self.block_size)
+        arguments = self.payloads[version_index], base, output
+        _, checksum = patch_and_hash(*arguments) or patch_by_leaf(*arguments)
         assert checksum == self.checksums[version_index]
         return checksum
 
 
 class ThreadWorker:
-    block_size = CHUNK_SIZE
-
     def __init__(self, stage, needs_content):
-        self._stage, self._encoder = stage, WindowEncoder()
+        self._stage, self._encoder = stage, ChunkEncoder()
 
     def run_job(self, *job):
         return self._stage(self._encoder, *job)
@@ -84,8 +109,6 @@ class ThreadWorker:
 
 
 class ProcessWorker(ThreadWorker):
-    block_size = MIB // 4
-
     def __init__(self, stage, needs_content):
         super().__init__(stage, needs_content)
         self._staging = create_memory_file(CHUNK_SIZE * needs_content)
@@ -119,7 +142,7 @@ def measure_stage(workload, stage, worker_class, worker_count, is_pinned):
     def pin_thread():
         os.sched_setaffinity(0, {next(cores)})
 
-    workload.block_size, cores = worker_class.block_size, itertools.cycle(os.sched_getaffinity(0))
+    cores = itertools.cycle(os.sched_getaffinity(0))
     start_cpu_seconds, idle_workers, durations = sum(os.times()[:4]), queue.SimpleQueue(), []
     for _ in range(worker_count):
         idle_workers.put(worker_class(stage, stage == workload.encode_chunk))

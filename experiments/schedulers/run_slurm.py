@@ -6,9 +6,10 @@ import time
 from pathlib import Path
 
 from experiments.schedulers import machines
+from tests.support.claims import read_owner_state
 from tests.support.cluster import wait_until
 from weightcast.archive.objects.bucket import Bucket
-from weightcast.archive.objects.ownership import read_previous_leases
+from weightcast.archive.objects.log import PredecessorState
 
 CONFIGURATION = """
 ClusterName=test
@@ -117,7 +118,7 @@ login.run_script("scontrol update NodeName=node[1-2] State=RESUME")
 job = Job("exit of the learner", last_version=5)
 job.wait_for_state("COMPLETED")
 archive_path = Path("shared", job.name, f"weightcast-{job.id}/archive").resolve()
-assert not read_previous_leases(Bucket(archive_path.as_uri()))
+assert read_owner_state(Bucket(archive_path.as_uri())) is PredecessorState.STOPPED_IDLE
 
 job = Job("preemption", launcher="srun --overlap --nodes=1 --ntasks=1")
 run_as_user("sbatch --partition=high --nodes=5 --exclusive --wrap true")

@@ -9,15 +9,23 @@ from typing import TYPE_CHECKING, Any
 from weightcast.errors import *  # noqa: F403
 
 if TYPE_CHECKING:
+    from weightcast.catalog.listing import list_models as list_models
     from weightcast.config import TlsConfig as TlsConfig
     from weightcast.gateway.client import Client as Client
     from weightcast.gateway.client import Completion as Completion
+    from weightcast.patcher.device_versions import DevicePin as DevicePin
+    from weightcast.patcher.device_versions import DeviceVersions as DeviceVersions
     from weightcast.publisher.distributed import DistributedPublisher as DistributedPublisher
     from weightcast.publisher.lookup import find_versions as find_versions
     from weightcast.publisher.publisher import Publisher as Publisher
     from weightcast.publisher.request import PublishedVersion as PublishedVersion
     from weightcast.publisher.revocation import revoke_version as revoke_version
     from weightcast.publisher.rollback import roll_back_to as roll_back_to
+    from weightcast.publisher.settings import read_settings as read_settings
+    from weightcast.publisher.settings import update_settings as update_settings
+    from weightcast.publisher.tags import list_tags as list_tags
+    from weightcast.publisher.tags import remove_tag as remove_tag
+    from weightcast.publisher.tags import tag_version as tag_version
     from weightcast.replica.replica_versions import ReplicaPin as ReplicaPin
     from weightcast.replica.replica_versions import ReplicaVersions as ReplicaVersions
     from weightcast.tensors.flat_tensor import RawTensor as RawTensor
@@ -28,6 +36,8 @@ if TYPE_CHECKING:
 
 # Exported name -> defining module. Each entry also has an import above, for type checkers.
 _EXPORT_MODULES = {
+    "DevicePin": "weightcast.patcher.device_versions",
+    "DeviceVersions": "weightcast.patcher.device_versions",
     "Eviction": "weightcast.versions.pin",
     "LocalVersions": "weightcast.versions.local",
     "ReplicaPin": "weightcast.replica.replica_versions",
@@ -42,13 +52,20 @@ _EXPORT_MODULES = {
     "RawTensor": "weightcast.tensors.flat_tensor",
     "TlsConfig": "weightcast.config",
     "find_versions": "weightcast.publisher.lookup",
+    "list_models": "weightcast.catalog.listing",
+    "list_tags": "weightcast.publisher.tags",
+    "read_settings": "weightcast.publisher.settings",
+    "remove_tag": "weightcast.publisher.tags",
     "revoke_version": "weightcast.publisher.revocation",
     "roll_back_to": "weightcast.publisher.rollback",
+    "tag_version": "weightcast.publisher.tags",
+    "update_settings": "weightcast.publisher.settings",
 }
 
-__version__ = "0.2.0.dev0"
+__version__ = "0.2.0"
 __all__ = [*_EXPORT_MODULES, *(name for name in dir() if name.endswith("Error"))]
-__all__.remove("DistributedPublisher")  # It needs torch, which is optional.
+for _name in ("DevicePin", "DeviceVersions", "DistributedPublisher"):
+    __all__.remove(_name)  # It needs torch, which is optional.
 
 
 def __getattr__(name: str) -> Any:

@@ -5,9 +5,10 @@ import re
 import socket
 import ssl
 from collections.abc import Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from functools import cached_property
-from typing import Literal
+from pathlib import Path
+from typing import Literal, Self
 
 from weightcast.errors import ConfigurationError
 
@@ -16,10 +17,17 @@ MIB = 1 << 20
 GIB = 1 << 30
 
 MAX_VERSION_LAG = 3
+MAX_LIVE_PIN_SECONDS = 6 * 3600.0  # For `weightcast config set max_pin_seconds`.
 # An evaluation's version stays pinned this long, while its requests or its hosts reconnect.
 EVALUATION_GRACE_SECONDS = 30.0
 DEFAULT_MIN_LEASE_SECONDS = 8.0  # A host then admits through any stall of up to 5.8 s.
 MIN_SECRET_LENGTH = 16
+ALLOW_PLAINTEXT_VARIABLE = "WEIGHTCAST_ALLOW_PLAINTEXT"
+DEFAULT_MODEL = "default"
+DEFAULT_ADAPTER_CACHE_BYTES = 2 * GIB
+MODELS_DIRECTORY_NAME = "models"
+MAX_MODEL_NAME_LENGTH = 64
+MAX_MODEL_COUNT = 1024  # In one cluster.
 
 SecretName = Literal["fleet_token", "publish_token", "api_key"]
 
@@ -30,6 +38,44 @@ def read_variable(name: str, override: str | None = None) -> str | None:
     Surrounding whitespace is removed: a value that was read from a file often ends in a newline.
     """
     return (override or os.environ.get(name, "")).strip() or None
+
+
+def read_plaintext_setting() -> bool:
+    if (value := read_variable(ALLOW_PLAINTEXT_VARIABLE)) not in (None, "0", "1"):
+        raise ConfigurationError(f"{ALLOW_PLAINTEXT_VARIABLE}={value!r} is neither 0 nor 1")
+    return value == "1"
+
+
+def is_model_name(model: object) -> bool:
+    """Such a name needs no escaping in a path, a URL or a metric label."""
+    return (
+        isinstance(model, str)
+        and len(model) <= MAX_MODEL_NAME_LENGTH
+        and re.fullmatch(r"[A-Za-z0-9]([A-Za-z0-9._-]*[A-Za-z0-9])?", model) is not None
+    )
+
+
+def check_model_name(model: str) -> str:
+    if not is_model_name(model):
+        raise ConfigurationError(
+            f"model name {model!r:.100} is invalid: use 1 to {MAX_MODEL_NAME_LENGTH} ASCII "
+            "letters, digits, '.', '_' and '-', with a letter or a digit at each end"
+        )
+    return model
+
+
+def get_model_directory(directory: Path, model: str) -> Path:
+    """Return the directory of `model` within an origin's or an agent's data directory."""
+    if model == DEFAULT_MODEL:
+        return directory
+    return directory / MODELS_DIRECTORY_NAME / check_model_name(model)
+
+
+def get_model_url(archive_url: str, model: str) -> str:
+    """Return the URL of the archive of `model` within a cluster's `archive_url`."""
+    if model == DEFAULT_MODEL:
+        return archive_url
+    return f"{archive_url.rstrip('/')}/{MODELS_DIRECTORY_NAME}/{check_model_name(model)}"
 
 
 def parse_address(address: str) -> tuple[str, int]:
@@ -91,6 +137,15 @@ class ClusterConfig:
     publish_token: str | None = field(default=None, repr=False)
     api_key: str | None = field(default=None, repr=False)
     tls: TlsConfig | None = None
+    # Whether traffic may leave loopback if `tls` is None.
+    allows_plaintext: bool = field(default_factory=read_plaintext_setting)
+    model: str = DEFAULT_MODEL  # Every connection from this config reaches this model's services.
+
+    def __post_init__(self) -> None:
+        check_model_name(self.model)
+
+    def select_model(self, model: str) -> Self:
+        return replace(self, model=model)
 
     @property
     def majority_count(self) -> int:
@@ -131,6 +186,7 @@ def load_config(
     publish_token: str | None = None,
     api_key: str | None = None,
     tls: TlsConfig | None = None,
+    model: str | None = None,
 ) -> ClusterConfig:
     """Read the `WEIGHTCAST_*` environment variables; arguments override them."""
     if origins is None:
@@ -149,4 +205,5 @@ def load_config(
         publish_token=read_variable("WEIGHTCAST_PUBLISH_TOKEN", publish_token),
         api_key=read_variable("WEIGHTCAST_API_KEY", api_key),
         tls=tls or (TlsConfig(*tls_files) if any(tls_files) else None),
+        model=DEFAULT_MODEL if model is None else model,
     )

@@ -16,8 +16,11 @@ class ErrorCode(StrEnum):
     VERSION_UNAVAILABLE = auto()
     PIN_TIMEOUT = auto()
     WORKER_LOST = auto()
+    SERVER_LOST = auto()
+    GENERATION_FAILED = auto()
     GATEWAY_LOST = auto()
     SESSION_EXPIRED = auto()
+    MODEL_NOT_FOUND = auto()
     INVALID_REQUEST = auto()
     INTERNAL_ERROR = auto()
 
@@ -31,6 +34,10 @@ class WeightcastError(Exception):
 
 class ConfigurationError(WeightcastError):
     """A setting is missing or invalid, or a port or directory is already in use."""
+
+
+class ArchiveTakenOverError(ConfigurationError):
+    """Other origins, such as a copy of this cluster, have claimed the archive's URL."""
 
 
 class LimitExceededError(WeightcastError):
@@ -105,6 +112,12 @@ class InvalidRequestError(GenerationError):
     default_code: str = ErrorCode.INVALID_REQUEST
 
 
+class ModelNotFoundError(InvalidRequestError):
+    """The cluster, or the process that was asked, has no model with this name."""
+
+    default_code: str = ErrorCode.MODEL_NOT_FOUND
+
+
 class RequestRefusedError(GenerationError):
     """The request was not admitted and can be retried."""
 
@@ -115,6 +128,12 @@ class RequestAbortedError(GenerationError):
     """In-flight work cannot continue on its pinned version."""
 
     default_code: str = ErrorCode.WORKER_LOST
+
+
+class GenerationFailedError(RequestAbortedError):
+    """A retry on another worker could end that worker too, or bias the sample."""
+
+    default_code: str = ErrorCode.GENERATION_FAILED
 
 
 class HeadChangedError(WeightcastError):

@@ -6,7 +6,6 @@ import pytest
 
 import weightcast
 from tests.support.cluster import wait_until_async
-from tests.support.engine_assignments import assign_engine
 from tests.support.forgery import create_checksum_collision
 from tests.support.host import (
     RecordingSink,
@@ -16,6 +15,7 @@ from tests.support.host import (
     wait_for_serving_version,
 )
 from tests.support.http_api import compute_tokens, create_weights, get_token_ids, open_http_api
+from tests.support.worker_targets import set_target
 from weightcast.agent import slot_monitor
 from weightcast.engines.interface import GenerationRequest
 from weightcast.engines.standin import StandinEngine
@@ -89,7 +89,7 @@ async def test_copy_of_changed_bytes_does_not_outlive_its_slot(
         async with run_executor(tmp_path, engine, reload_deadline_seconds=1e6) as executor:
             await wait_for_serving_version(executor, 1)
             executor.start(GenerationRequest("prompt", 1 << 20), sink := RecordingSink())
-            await assign_engine(host, executor, "keep", 1)
+            await set_target(host, executor, 2, 1)
             await install_version(host, 2)
 
             await host.evict(1, window_seconds)

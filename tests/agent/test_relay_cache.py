@@ -18,7 +18,7 @@ from weightcast.system.tasks import cancel_tasks
 async def test_idle_relay_frees_the_deltas_before_a_dense_update(monkeypatch):
     monkeypatch.setattr(relay_module, "IDLE_SECONDS", 0.01)
     relay = create_relay(ClusterConfig(("127.0.0.1:1",), 16 * "f", 16 * "p"))
-    cache, update_ids, base = relay._cache, [], None
+    cache, update_ids, base = relay.cache, [], None
     with Versions() as versions:
         for seed, is_dense in enumerate([True, False, True, False, False]):
             upload = versions.create_upload(seed, None if is_dense else base, SIZE)
@@ -40,10 +40,10 @@ async def test_idle_relay_frees_the_deltas_before_a_dense_update(monkeypatch):
 
 async def test_idle_relay_scans_its_cache_only_after_a_change(monkeypatch):
     relay = create_relay(ClusterConfig(("127.0.0.1:1",), 16 * "f", 16 * "p"))
-    relay._cache, scan_counts = Mock(), []
+    relay.cache, scan_counts = Mock(), []
 
     def end_interval(_):
-        scan_counts.append(relay._cache.remove_unreachable_payloads.call_count)
+        scan_counts.append(relay.cache.remove_unreachable_payloads.call_count)
         if len(scan_counts) == 4:
             relay._served_copies["update"] = Mock()
         elif len(scan_counts) == 7:

@@ -213,5 +213,5 @@ async def test_rollback_that_downloads_the_same_upload_only_defers_a_reload(tmp_
         await install_version(host, 5)
         updater = create_reloading_updater(host, AsyncMock())
         updater._node.has_version = lambda update_id: True
-        await updater.retention._run_reload(1)
-        assert updater.retention.get_deferred_reload_versions() == (1,)
+        await updater.slot_cache._run_fill(1)
+        assert updater.slot_cache.get_deferred_versions() == (1,)

@@ -11,7 +11,7 @@ from tests.support.cluster import wait_until
 from tests.support.weights import generate_bf16_words
 from weightcast.archive.retention import FULL_COPY_INTERVAL
 from weightcast.errors import InsufficientSpaceError
-from weightcast.origin.content_service import MAINTENANCE_INTERVAL_SECONDS
+from weightcast.origin.content.archive import MAINTENANCE_INTERVAL_SECONDS
 
 SIZE_BYTES = 2 * ELEMENT_COUNT
 
@@ -68,7 +68,7 @@ def test_chain_whose_bases_must_stay_is_not_compacted(start_archive, dependent):
     archive.publish_dense()
     for _ in range(6):
         publish_delta()
-    program = "from weightcast.origin.pinned_versions import PinnedVersions\n"
+    program = "from weightcast.origin.content.pins.pinned_versions import PinnedVersions\n"
     if dependent == "evaluation":  # A real session would end after `max_pin_seconds`.
         program += "PinnedVersions.find_versions = lambda _: {1}\n"
     else:

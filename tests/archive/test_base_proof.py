@@ -13,9 +13,9 @@ from weightcast.errors import VersionUnavailableError
 from weightcast.format.digest import hash_chunk
 from weightcast.format.encoding import Encoding
 from weightcast.publisher import upload_buffer
-from weightcast.publisher.encoder_pool import EncoderPool
-from weightcast.publisher.payload_proof import PayloadProof
+from weightcast.publisher.confirmation import Confirmations
 from weightcast.publisher.upload_buffer import UploadBuffer
+from weightcast.publisher.window_encoder import WindowEncoder
 
 
 @pytest.fixture(params=["kept", "evicted"])
@@ -33,10 +33,11 @@ def corrupt_payloads(encoding):
         row = result.row._replace(payload_digest=hash_chunk(payload))
         return result._replace(payload=bytes(payload), row=row)
 
-    run_job = EncoderPool.run_job
-    return patch.object(
-        EncoderPool, "run_job", lambda *arguments: list(map(corrupt_result, run_job(*arguments)))
-    )
+    def encode_corrupt_window(*arguments, **options):
+        return list(map(corrupt_result, encode_window(*arguments, **options)))
+
+    encode_window = WindowEncoder.encode_window
+    return patch.object(WindowEncoder, "encode_window", encode_corrupt_window)
 
 
 @pytest.mark.parametrize("encoding", [Encoding.DELTA, Encoding.COMPRESSED], ids=lambda e: e.name)
@@ -66,7 +67,7 @@ def test_no_delta_refers_to_an_invalid_version_of_an_earlier_release(start_archi
     weights = {"w": perturb_words(archive.weights[1]["w"], 0.01)}
     with (
         corrupt_payloads(Encoding.DELTA),
-        patch.object(PayloadProof, "prove_result", lambda self, index, result: result),
+        patch.object(Confirmations, "confirm_rows", lambda *_: True),
     ):
         archive.publish(weights, request_id="invalid")
 

@@ -5,23 +5,22 @@ from unittest.mock import AsyncMock, Mock
 import numpy
 
 import weightcast
-from tests.archive.test_retention import FakeLog, store_upload
+from tests.archive.test_retention import FakeLog, create_retention, store_upload
 from tests.support.packs import create_random_version, open_store
 from weightcast.archive.messages import BeginUpload
 from weightcast.config import MIB
-from weightcast.origin.archive_retention import ArchiveRetention
-from weightcast.origin.upload_receiver import UploadReceiver
+from weightcast.origin.content.disk.upload_receiver import UploadReceiver
 from weightcast.publisher import origin_upload
 
 
 async def test_unnamed_pack_yields_only_if_the_origin_has_the_publishers_head(tmp_path):
     store = open_store(tmp_path)
-    retention = ArchiveRetention(FakeLog(), store, list)
-    receiver = UploadReceiver(Mock(), Mock(), Mock(), store, retention, Mock(), Mock())
+    retention = create_retention(FakeLog(), store)
+    receiver = UploadReceiver(Mock(), Mock(), store, retention, Mock(), Mock())
     receiver._start_upload = AsyncMock()
     update_id, manifest = await store_upload(store), create_random_version(MIB).manifest
     for head_version, expected_ids in ((1, [update_id]), (0, [])):
-        await receiver._begin_upload(Mock(), BeginUpload(manifest, 1, head_version))
+        await receiver.begin_upload(Mock(), BeginUpload(manifest, 1, head_version))
         await retention.free_space(1 << 60)
         assert list(store.packs) == expected_ids
 

@@ -3,6 +3,7 @@
 import resource
 import secrets
 import stat
+import sys
 
 import msgspec
 import numpy
@@ -13,6 +14,7 @@ from tests.support.cluster import wait_until
 from weightcast.archive.client import ArchiveClient
 from weightcast.archive.messages import PackChain, PackSummary
 from weightcast.config import MIB
+from weightcast.devtools.cluster.local import WEIGHTCAST_COMMAND
 from weightcast.format.manifest import MAX_FILE_COUNT, MIN_CHUNK_SIZE, FileSpec, Manifest
 from weightcast.transport.framing import MAX_FRAME_SIZE
 
@@ -71,3 +73,20 @@ def test_other_users_cannot_read_the_files_of_an_origin(cluster):
     wait_until(lambda: any(origin.data_directory.glob("archive/*.pack")))
     modes = {path.name: path.stat().st_mode for path in origin.data_directory.rglob("*")}
     assert {name for name, mode in modes.items() if mode & (stat.S_IRWXG | stat.S_IRWXO)} == set()
+
+
+def test_version_whose_chunk_table_has_several_pages_is_fetched(cluster, tmp_path):
+    program = (
+        "from weightcast.archive import messages; messages.MAX_TABLE_PAGE_BYTES = 100\n"
+        "from weightcast.cli.main import main; main()"
+    )
+    for origin in cluster.origins:
+        origin.terminate()
+        origin.command[: len(WEIGHTCAST_COMMAND)] = [sys.executable, "-c", program]
+    for origin in cluster.origins:
+        origin.start()
+    weights = {"w": numpy.random.default_rng(0).integers(0, 256, 4 * MIB, "u1")}
+    with weightcast.Publisher() as publisher:
+        publisher.publish(weights, timeout_seconds=120)
+    assert cluster.run_command("fetch", "1", tmp_path / "output").returncode == 0
+    assert (tmp_path / "output/model.safetensors").read_bytes().endswith(weights["w"].tobytes())

@@ -65,7 +65,8 @@ def test_fetch_writes_the_published_files_and_nothing_else(start_archive, tmp_pa
     for arguments, expected_text in [
         (("1", output_directory), "is not empty"),
         (("2", tmp_path / "absent"), "the latest is 1"),
-        (("v1", tmp_path / "absent"), "neither a version number"),
+        (("1v", tmp_path / "absent"), "neither a version number"),
+        (("v1", tmp_path / "absent"), "there is no tag 'v1'"),
         (("1", source / "empty.txt"), "is not a directory"),
     ]:
         result = cluster.run_command("fetch", *arguments)

@@ -155,7 +155,9 @@ def test_memory_does_not_grow_with_the_model_its_chain_or_its_readers(start_arch
             archive.wait_for_packs(head)  # `publish` waits only for a majority.
             assert archive.read_chain_length(archive.origins[0], head) > 16
             for index in range(8):  # In zones of their own, so that each reads from the origins.
-                archive.add_host("--zone", f"zone{index}")
+                agent = archive.add_host("--zone", f"zone{index}")
+                # Their threads allocate gigabytes of slots at once, and would starve the origins.
+                os.setpriority(os.PRIO_PROCESS, agent.pid, 10)
             archive.assert_fetchable(head)
             archive.wait_for_hosts(head)
             head = archive.publish({"w": words}).version  # Its base gets a full copy.

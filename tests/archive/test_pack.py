@@ -13,6 +13,7 @@ from unittest.mock import AsyncMock, Mock
 
 import pytest
 
+from tests.archive.test_retention import create_retention
 from tests.support.log_scenarios import create_log
 from tests.support.packs import (
     create_random_version,
@@ -28,6 +29,7 @@ from weightcast.archive.pack import PackFile
 from weightcast.archive.rebuild import PackSource
 from weightcast.archive.repair import scrub_pack, write_full_copy
 from weightcast.archive.retention import PinHorizon, select_packs_to_drop
+from weightcast.archive.space import ArchiveSpace
 from weightcast.archive.store import ArchiveStore
 from weightcast.codec.chunk_decoder import decode_payload
 from weightcast.config import MIB
@@ -43,7 +45,7 @@ from weightcast.format.encoding import EncodedChunk, Encoding
 from weightcast.format.manifest import ChunkLayout
 from weightcast.format.version_data import VersionData
 from weightcast.log.entry import ClusterSettings
-from weightcast.origin.archive_retention import ArchiveRetention
+from weightcast.log.messages import RegistryState
 from weightcast.system.tasks import cancel_tasks
 
 FIXTURE_DIRECTORY = Path(__file__).parent / "fixtures"
@@ -188,7 +190,7 @@ async def test_archives_with_the_default_limit_leave_a_shared_disk_free_space(
 
     other_bytes = 0
     monkeypatch.setattr(shutil, "disk_usage", get_disk_usage)
-    stores = [ArchiveStore(tmp_path / name, None, lambda: None) for name in "abc"]
+    stores = [ArchiveStore(tmp_path / name, ArchiveSpace(None), lambda: None) for name in "abc"]
     for store in stores * 25:
         await store.measure_capacity()
         with contextlib.suppress(InsufficientSpaceError):
@@ -204,9 +206,10 @@ async def test_archives_with_the_default_limit_leave_a_shared_disk_free_space(
 async def test_damaged_retention_marks_are_ignored(tmp_path, first_protected_version):
     settings = ClusterSettings("cluster", lease_seconds=1, max_pin_seconds=900)
     head = create_log(10)[-1]
-    log = Mock(settings=settings, head=head, get_undecided_entries=list)
+    log = Mock(settings=settings, head=head, get_undecided_entries=list, list_versions=list)
     log.read_entry = AsyncMock(return_value=head)
-    retention = ArchiveRetention(log, open_store(tmp_path), get_upload_ids=list)
+    log.registry, log.live_settings = RegistryState(), settings
+    retention = create_retention(log, open_store(tmp_path))
     (tmp_path / "archive" / "retention.json").write_text(
         first_protected_version
         and '{"cluster_id": "cluster", "first_kept_version": 1, '
@@ -343,7 +346,8 @@ async def test_concurrent_writers_drop_old_packs_when_the_freed_space_runs_out(t
     """An upload and a full copy each find space for one version before either writes."""
     store = open_store(tmp_path, limit_bytes=7 * MIB)
     log = SimpleNamespace(is_active=True, head=None, settings=None, get_undecided_entries=list)
-    retention = ArchiveRetention(log, store, get_upload_ids=list)
+    log.registry, log.live_settings, log.get_update_id = RegistryState(), None, None
+    retention = create_retention(log, store)
     versions = [create_random_version(2 * MIB) for _ in range(4)]
     for data in versions[:2]:
         await store_version(store, data)

@@ -13,19 +13,21 @@ from weightcast.archive.retention import PinHorizon
 from weightcast.archive.retention_marks import MARKS_FILE_NAME
 from weightcast.archive.store import PACK_SUFFIX
 from weightcast.config import MIB
-from weightcast.fleet.roster import Roster
 from weightcast.log.entry import ClusterSettings, LogEntry
-from weightcast.origin import archive_retention
-from weightcast.origin.archive_retention import ArchiveRetention
-from weightcast.origin.pinned_versions import PinnedVersions
+from weightcast.log.messages import RegistryState
+from weightcast.origin.content.disk import retention as archive_retention
+from weightcast.origin.content.disk.retention import ArchiveRetention
+from weightcast.origin.content.pins import horizon_tracker
+from weightcast.origin.content.pins.horizon_tracker import HorizonTracker
 
 MAX_PIN_SECONDS = 900
 
 
 class FakeLog:
     is_active = True
-    settings = ClusterSettings("cluster", 1, MAX_PIN_SECONDS)
-    get_undecided_entries = list
+    settings = live_settings = ClusterSettings("cluster", 1, MAX_PIN_SECONDS)
+    registry = RegistryState()
+    get_undecided_entries = list_versions = list
 
     def __init__(self) -> None:
         self.update_ids: list[str] = []
@@ -48,8 +50,14 @@ class FakeLog:
 @pytest.fixture
 def clock(monkeypatch):
     clock = SimpleNamespace(seconds=0.0)
-    monkeypatch.setattr(archive_retention, "get_boot_seconds", lambda: clock.seconds)
+    for module in (archive_retention, horizon_tracker):
+        monkeypatch.setattr(module, "get_boot_seconds", lambda: clock.seconds)
     return clock
+
+
+def create_retention(log, store, pinned_versions=(), has_all_pins=lambda: True):
+    pins = Mock(find_versions=lambda: pinned_versions, has_all_pins=has_all_pins)
+    return ArchiveRetention(log, store, HorizonTracker(log, pins, store.directory), list)
 
 
 async def store_upload(store) -> str:
@@ -61,16 +69,16 @@ async def test_restart_keeps_the_ages_of_the_versions(
     tmp_path, clock, monkeypatch, is_same_boot, expected_version
 ):
     log = FakeLog()
-    retention = ArchiveRetention(log, open_store(tmp_path), list)
+    retention = create_retention(log, open_store(tmp_path))
     for version in range(1, 11):
         clock.seconds = 100.0 * version
         log.append_entry(f"update{version}")
         await retention.run_periodic_work()
     clock.seconds += 100
     if not is_same_boot:  # The time without a process is then unknown.
-        monkeypatch.setattr(archive_retention, "read_boot_id", lambda: "another boot")
+        monkeypatch.setattr(horizon_tracker, "read_boot_id", lambda: "another boot")
 
-    retention = ArchiveRetention(log, open_store(tmp_path), list)
+    retention = create_retention(log, open_store(tmp_path))
     await retention.run_periodic_work()
     clock.seconds = 800 + MAX_PIN_SECONDS
     await retention.run_periodic_work()
@@ -92,10 +100,10 @@ async def test_upgrade_keeps_the_ages_of_the_versions(
         os.utime(path, (0, 1 if version == 9 else 100 * version))
     entries[9] = replace(entries[9], rollback_version=1)
     log.read_entry = AsyncMock(side_effect=entries.get)
-    monkeypatch.setattr(archive_retention, "time", Mock(time=lambda: unix_seconds), raising=False)
+    monkeypatch.setattr(horizon_tracker, "time", Mock(time=lambda: unix_seconds))
     marks_text = '{"cluster_id": "cluster", "first_protected_version": 1}'
     (store.directory / MARKS_FILE_NAME).write_text(marks_text)
-    retention = ArchiveRetention(log, store, list)
+    retention = create_retention(log, store)
 
     for clock.seconds in (0.0, MAX_PIN_SECONDS - 200):
         await retention.run_periodic_work()
@@ -119,7 +127,7 @@ def test_replaced_origin_adopts_the_ages_that_a_peer_knows():
 
 async def test_refused_entry_keeps_its_pack_only_while_it_is_proposed(tmp_path, clock):
     log, store = FakeLog(), open_store(tmp_path, 3 * MIB)
-    retention = ArchiveRetention(log, store, list)
+    retention = create_retention(log, store)
     abandoned_id, proposed_id = await store_upload(store), await store_upload(store)
     retention.add_proposal(log.create_entry(abandoned_id))
     clock.seconds += 60
@@ -135,28 +143,10 @@ async def test_restart_at_the_limit_keeps_an_upload_that_awaits_its_commit(tmp_p
     log.append_entry(await store_upload(store))
     update_id = await store_upload(store)
     store = open_store(tmp_path, int(2.5 * MIB))
-    retention = ArchiveRetention(log, store, list)
+    retention = create_retention(log, store)
 
     await retention.run_periodic_work()
 
     assert update_id in store.packs
     await retention.free_space(MIB)  # For another upload.
     assert list(store.packs) == log.update_ids
-
-
-async def test_sessions_of_training_pin_nothing_beyond_their_age(tmp_path, clock):
-    sessions = SimpleNamespace(
-        get_open_counts=lambda: {1: 1, 2: 1}, get_training_versions=lambda: {2}
-    )
-    fleet = SimpleNamespace(
-        sessions=sessions, roster=Roster(), requested_versions=[3], find_evaluation_versions=set
-    )
-    retention = ArchiveRetention(FakeLog(), open_store(tmp_path), list)
-    retention.get_pinned_versions = PinnedVersions(fleet).find_versions
-
-    await retention.run_periodic_work()
-    assert retention.horizon.pinned_versions == [1, 3]
-    fleet.requested_versions = []
-    clock.seconds += 3
-    await retention.run_periodic_work()
-    assert retention.horizon.pinned_versions == [1]

@@ -8,17 +8,16 @@ import pytest
 from tests.support.packs import create_random_version, open_store
 from weightcast.archive.messages import BeginUpload
 from weightcast.errors import NotReadyError, WeightcastError
-from weightcast.origin.upload_receiver import UploadReceiver
+from weightcast.origin.content.disk.upload_receiver import UploadReceiver
 from weightcast.system.tasks import cancel_tasks
-from weightcast.transport.router import Router
 
 
 async def begin_upload(store, node, manifest, free_space):
-    router = Router()
+    log = Mock(highest_epoch=1, head=None)
     retention = Mock(get_version=lambda update_id: None, free_space=free_space)
-    UploadReceiver(router, node, Mock(highest_epoch=1, head=None), store, retention, Mock(), Mock())
-    await router.routes["BeginUpload"].handler(Mock(), BeginUpload(manifest, 1))
-    return router
+    receiver = UploadReceiver(node, log, store, retention, Mock(), Mock())
+    await receiver.begin_upload(Mock(), BeginUpload(manifest, 1))
+    return receiver
 
 
 async def test_upload_yields_to_a_refill_that_starts_just_before_its_task(tmp_path):
@@ -43,10 +42,10 @@ async def test_unexpected_error_is_logged_and_reaches_the_publisher(tmp_path, ca
     store, manifest = open_store(tmp_path), create_random_version(10).manifest
     node = Mock(withdraw_version=AsyncMock(), start_download=Mock(side_effect=MemoryError))
 
-    router = await begin_upload(store, node, manifest, AsyncMock())
+    receiver = await begin_upload(store, node, manifest, AsyncMock())
 
     with pytest.raises(WeightcastError, match="MemoryError"):
-        await router.routes["FinishUpload"].handler(Mock(), Mock(update_id=manifest.update_id))
+        await receiver.finish_upload(Mock(), Mock(update_id=manifest.update_id))
 
     assert "MemoryError" in caplog.text and "MemoryError" in store.storage_error
     assert not store.is_writing(manifest.update_id)

@@ -7,11 +7,11 @@ import pytest
 import torch
 
 from tests.support.tiny_model import write_tiny_model
-from weightcast.audit.recomputation import Tolerances, _check_claim, _Job
+from weightcast.audit.recomputation import Tolerances, VersionFiles, _check_claim, _Job
 from weightcast.audit.records import parse_record
-from weightcast.engines import transformers_engine
 from weightcast.engines.interface import GenerationRequest
 from weightcast.engines.registry import open_recomputer
+from weightcast.engines.transformers import engine as transformers_engine
 
 
 @pytest.fixture
@@ -58,6 +58,7 @@ def test_difference_is_a_mismatch_only_with_equal_parameters(
     }
     (claim,) = parse_record(json.dumps({"request": {"prompt": "a"}, "response": response}), 1)
 
-    finding = _check_claim(_Job(str(model_directory), Tolerances(0, 0), []), claim)
+    job = _Job(VersionFiles(str(model_directory), ""), None, Tolerances(0, 0), [])
+    finding = _check_claim(job, claim)
 
     assert finding.outcome == expected_outcome, finding

@@ -1,6 +1,7 @@
 """Records of an external server. Their logprobs come from transformers in bfloat16."""
 
 import json
+from types import SimpleNamespace
 
 import pytest
 import torch
@@ -9,6 +10,8 @@ import transformers
 import weightcast
 from tests.support.tiny_model import write_tiny_model
 from weightcast.audit.auditor import audit_file
+from weightcast.audit.logprob_comparison import _find_difference_beyond_rounding
+from weightcast.audit.records import InvalidRecordError
 from weightcast.audit.scoring import STEP_TOKEN_COUNT, TokenScorer
 
 PROMPT_IDS = [1 + index % 250 for index in range(STEP_TOKEN_COUNT - 50)]
@@ -60,6 +63,52 @@ async def test_wrong_and_incomplete_outputs_are_named(create_record, tmp_path):
     assert report.exit_status == 1
     for finding, (_, outcome, cause) in zip(report.findings, cases, strict=True):
         assert finding.outcome == outcome and cause in finding.message, finding
+
+
+async def test_difference_that_rounding_or_a_mask_explains_is_not_a_mismatch(
+    create_record, tmp_path
+):
+    def create_honest_record(version, **fields) -> str:
+        record = json.loads(create_record(version, lambda _: logprobs))
+        record["request"] |= {"prompt": prompt_ids, **fields}
+        return json.dumps(record)
+
+    model = transformers.AutoModelForCausalLM.from_pretrained(
+        tmp_path / "1", attn_implementation="eager"
+    ).requires_grad_(False)
+    for layer in model.model.layers:
+        layer.self_attn.q_proj.weight *= 16  # Sharp attention amplifies the rounding.
+    model.save_pretrained(directory := write_tiny_model(tmp_path / "3", 1), max_shard_size="30KB")
+    with weightcast.Publisher() as publisher:
+        publisher.publish(directory)
+    prompt_ids = [5, 6, 7, 8] * 231
+    logits = model(torch.tensor([prompt_ids + OUTPUT_IDS])).logits[0, len(prompt_ids) - 1 :]
+    logprobs = logits.float().log_softmax(-1)[range(len(OUTPUT_IDS)), OUTPUT_IDS].tolist()
+    cases = [
+        (create_honest_record(3), "invalid", "cannot decide"),
+        (create_honest_record(2), "mismatched", "mean_difference"),
+        (create_honest_record(2, structured_outputs={"regex": "a"}), "invalid", "not the model's"),
+    ]
+    (path := tmp_path / "records.jsonl").write_text("\n".join(case[0] for case in cases))
+    report = await audit_file(path, process_count=1)
+    for finding, (_, outcome, cause) in zip(report.findings, cases, strict=True):
+        assert finding.outcome == outcome and cause in finding.message, finding
+
+
+def test_one_difference_far_beyond_the_largest_rounding_error_is_a_mismatch():
+    def find_difference(logprobs):
+        claim = SimpleNamespace(token_ids=[1] * 16, logprobs=logprobs, first_token_index=0)
+        claim.resumed_token_ids = claim.prompt_logprobs = claim.top_logprobs = []
+        return _find_difference_beyond_rounding(claim, [1], scorer, tolerance=0.05)
+
+    scorer = SimpleNamespace(
+        compute_logprobs=lambda *_: [{1: -1.0}] * 16,
+        compute_rounded_logprobs=lambda *_: [{1: -1.05}] * 16,
+    )
+    assert find_difference([-1.0] * 15 + [-2.5])
+    assert find_difference([-1.3] * 16)
+    with pytest.raises(InvalidRecordError, match="cannot decide"):
+        find_difference([-1.14] * 16)
 
 
 async def test_chat_that_the_server_may_have_rendered_otherwise_is_invalid(create_record, tmp_path):

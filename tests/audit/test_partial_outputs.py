@@ -10,7 +10,7 @@ from weightcast.api.requests import parse_completion_request
 from weightcast.audit.comparison import find_difference
 from weightcast.audit.records import parse_record
 from weightcast.engines.registry import open_recomputer
-from weightcast.engines.transformers_engine import get_engine_parameters
+from weightcast.engines.transformers.engine import get_engine_parameters
 
 REQUEST = {"prompt": "a", "seed": 1, "max_tokens": 12, "min_tokens": 6, "logprobs": 0}
 REQUEST |= {"ignore_eos": True, "stream": True}

@@ -21,6 +21,7 @@ from weightcast.broadcast.state.pacing import (
     CostEstimator,
     TokenBucket,
     compute_deadline,
+    compute_report_delay,
     compute_required_rate,
     compute_spare_rate,
 )
@@ -71,6 +72,22 @@ def test_cost_of_the_first_chunks_is_not_extrapolated():
 
 def test_update_that_needs_most_of_a_core_meets_its_deadline():
     assert run_update([0.004] * 3750, MIN_SPARE_SHARE)[0] < MAX_UPDATE_SECONDS + 0.3
+
+
+@pytest.mark.parametrize("deadline_seconds", [0.1, 0.15, 0.3, 0.5])
+def test_update_meets_a_deadline_that_is_near_its_first_report(deadline_seconds):
+    estimator, total_seconds = CostEstimator(4 * MIB), deadline_seconds / 2
+    now_seconds = cpu_seconds = 0.0
+    while now_seconds < deadline_seconds:
+        remaining_seconds = deadline_seconds - now_seconds
+        cost_seconds = estimator.estimate_remaining_cost(
+            cpu_seconds, min(cpu_seconds / total_seconds, 1), remaining_seconds
+        )
+        rate = max(compute_required_rate(cost_seconds, remaining_seconds), MIN_SPARE_SHARE)
+        delay_seconds = min(compute_report_delay(remaining_seconds, 0.2), remaining_seconds)
+        cpu_seconds += min(rate, 1) * delay_seconds
+        now_seconds += delay_seconds
+    assert cpu_seconds > 0.99 * total_seconds
 
 
 def test_small_update_runs_at_the_spare_rate():
@@ -165,6 +182,16 @@ def test_update_starts_slowly_only_on_a_saturated_host(monkeypatch, is_saturated
             shares.append(pacer._bucket.rate / MIN_SPARE_SHARE)
             now_seconds += RAMP_SECONDS / 2
     assert shares == pytest.approx(expected_shares)
+
+
+def test_load_that_starts_with_an_update_counts_from_its_third_sample():
+    pacer, states = Pacer(), []
+    pacer.set_spare_rate(4.0, is_saturated=False)
+    for _ in range(4):  # Further updates do not prolong it.
+        with pacer.track_update(MIB):
+            pacer.set_spare_rate(MIN_SPARE_SHARE, is_saturated=True)
+            states.append(pacer.is_saturated)
+    assert states == [False, False, True, True]
 
 
 def test_background_step_does_not_delay_a_transfer():

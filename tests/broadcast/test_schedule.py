@@ -281,9 +281,28 @@ def test_origin_that_lacks_its_chunks_is_replaced_by_another_origin():
     assert receiver.pending["fast"] == LAST
 
 
+@pytest.mark.parametrize("is_paused", [True, False])
+def test_origin_without_an_offer_loses_every_chunk_although_the_relays_are_late_too(is_paused):
+    stripes = [create_stripe(CHUNK_COUNT, index, 8) for index in range(2)]
+    assignments = {"origin": stripes[0], "silent": stripes[1], "relay": ALL & ~sum(stripes)}
+    receiver = Receiver(**assignments)
+    receiver.schedule.set_sources(assignments, 0.0, ["origin", "silent"])
+    receiver.offer("origin", ALL, SourceRank.FALLBACK)
+    if not is_paused:
+        receiver.offer("silent", ALL, SourceRank.FALLBACK)
+    for _ in range(LATE_TICK_COUNT + stripes[1].bit_count().bit_length()):
+        receiver.run_tick(origin=receiver.pending["origin"], relay=0)
+    assert receiver.pending["silent"] == (0 if is_paused else stripes[1])
+    assert receiver.pending["relay"] == assignments["relay"]
+
+
+@pytest.mark.parametrize("is_cpu_bound", [False, True])
 @pytest.mark.parametrize(("ticks_per_chunk", "is_replaced"), [(3, False), (8, True)])
-def test_higher_rank_replaces_a_parent_below_half_the_typical_rate(ticks_per_chunk, is_replaced):
+def test_higher_rank_replaces_a_parent_below_half_the_typical_rate(
+    ticks_per_chunk, is_replaced, is_cpu_bound
+):
     receiver = Receiver(publisher=EVEN, peer=ODD)
+    receiver.schedule.is_cpu_bound = is_cpu_bound
     receiver.offer("publisher", ALL, SourceRank.PUBLISHER)
     receiver.offer("peer", ALL, SourceRank.FALLBACK)
     requested = 0
@@ -295,6 +314,16 @@ def test_higher_rank_replaces_a_parent_below_half_the_typical_rate(ticks_per_chu
         }
         requested |= receiver.run_tick(**arrivals).get("publisher", change()).requested
     assert (receiver.received, bool(requested)) == (ALL, is_replaced)
+
+
+def test_cpu_bound_download_waits_longer_for_a_late_parent():
+    receiver = Receiver(fast=EVEN, slow=ODD)
+    receiver.schedule.is_cpu_bound = True
+    receiver.offer("fast")
+    receiver.run_tick(fast=EVEN)
+    assert not receiver.run_ticks(round(PACED_LATE_SECONDS / TICK_SECONDS) - 3)
+    receiver.run_ticks(5)
+    assert receiver.pending["fast"] == LAST
 
 
 def test_slow_origin_replaces_a_relay_that_has_evicted_the_version_at_once():

@@ -80,6 +80,15 @@ def test_litellm_merged_stream(options, fingerprint, provider):
     assert litellm.stream_chunk_builder(chunks, MESSAGES).system_fingerprint == fingerprint
 
 
+def test_any_model_name_is_answered_by_the_default_model(options, fingerprint):
+    message = langchain_openai.ChatOpenAI(model="reward-model", **options).invoke(MESSAGES)
+    assert message.response_metadata["model_name"] == "default"
+    for stream in (False, True):
+        response = litellm.completion("openai/reward-model", MESSAGES, stream=stream, **options)
+        response = litellm.stream_chunk_builder(list(response), MESSAGES) if stream else response
+        assert response.system_fingerprint == fingerprint
+
+
 def test_litellm_text_completion(options, fingerprint):
     options["api_base"] = options.pop("base_url")
     response = litellm.text_completion("hello", "text-completion-openai/default", **options)

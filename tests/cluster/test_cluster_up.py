@@ -14,9 +14,10 @@ import trustme
 from typer.testing import CliRunner
 
 import weightcast
+from tests.support.claims import read_owner_state
 from tests.support.cluster import find_marked_processes, list_cluster_directories, wait_until
 from weightcast.archive.objects.bucket import Bucket
-from weightcast.archive.objects.ownership import read_previous_leases
+from weightcast.archive.objects.log import PredecessorState
 from weightcast.cli.main import create_app
 from weightcast.config import KIB, MIB
 from weightcast.devtools.bench.synthetic_model import SyntheticModel
@@ -186,9 +187,6 @@ def test_killed_launcher_leaves_no_lease_marker(request):
 
 
 def test_stopped_cluster_leaves_no_lease_in_its_archive(tmp_path, monkeypatch):
-    def has_lease():
-        return any(record.version > 0 for record in read_previous_leases(bucket))
-
     bucket = Bucket((tmp_path / "storage").as_uri())
     command = [*WEIGHTCAST_COMMAND, "cluster", "up", "--agent-count=1", "--origin-count=1"]
     command += ["--json", f"--archive-url={bucket.url}"]
@@ -200,8 +198,8 @@ def test_stopped_cluster_leaves_no_lease_in_its_archive(tmp_path, monkeypatch):
             with weightcast.Publisher() as publisher:
                 publisher.publish({"weight": np.arange(1000)})
                 publisher.wait_for_fleet(1)
-            wait_until(has_lease)
+            assert read_owner_state(bucket) is PredecessorState.UNKNOWN
         finally:
             launcher.terminate()
-    assert launcher.returncode == 0 and not has_lease()
-    assert not read_previous_leases(bucket)  # A host record would delay the next `revoke`.
+    assert launcher.returncode == 0
+    assert read_owner_state(bucket) is PredecessorState.STOPPED_IDLE

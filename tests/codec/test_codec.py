@@ -14,9 +14,10 @@ from tests.support.weights import (
     generate_bf16_words,
     perturb_words,
 )
-from weightcast.codec.chunk_decoder import decode_and_checksum_chunk, decode_chunk
+from weightcast.codec.chunk_decoder import decode_and_hash_chunk, decode_chunk
 from weightcast.config import MIB
 from weightcast.errors import ChecksumMismatchError
+from weightcast.format.digest import hash_chunk
 from weightcast.format.encoding import EncodedChunk, Encoding
 from weightcast.format.manifest import Extent
 
@@ -35,10 +36,14 @@ def transfer_file(content, base_content=None, *, compress=False, chunk_size=MIB,
         decode_chunk(chunk, target, index, base)
         assert bytes(target.get_chunk(index)) == bytes(source.get_chunk(index))
         numpy.frombuffer(target.get_chunk(index), numpy.uint8).fill(0xA5)
-        checksum = decode_and_checksum_chunk(chunk, target, index, base)
-        assert checksum == xxh3_128_digest(source.get_chunk(index))
+        hashes = decode_and_hash_chunk(chunk, target, index, base)
+        assert hashes == compute_hashes(source.get_chunk(index))
     assert target.files[0].view == source.files[0].view
     return chunks
+
+
+def compute_hashes(content):
+    return hash_chunk(content), xxh3_128_digest(content)
 
 
 def get_payload_size(chunks):
@@ -136,9 +141,7 @@ def test_decoding_memory_does_not_grow_with_the_chunk(fraction):
     assert chunk.encoding == (Encoding.DELTA if fraction else Encoding.COMPRESSED)
     tracemalloc.start()
     try:
-        assert decode_and_checksum_chunk(chunk, target, 0, base) == xxh3_128_digest(
-            source.get_chunk(0)
-        )
+        assert decode_and_hash_chunk(chunk, target, 0, base) == compute_hashes(source.get_chunk(0))
         assert tracemalloc.get_traced_memory()[1] < 10 * MIB
     finally:
         tracemalloc.stop()
@@ -183,11 +186,9 @@ def test_rebuild_by_block_patches_both_sides_of_each_boundary(
         for base, version in itertools.pairwise(versions)
     )
     target = create_version_data({"w": bytes(steps[0].nbytes)}, 4 * MIB)
-    checksum = decode_and_checksum_chunk(
-        EncodedChunk(Encoding.DELTA, payload), target, 0, versions[0]
-    )
+    hashes = decode_and_hash_chunk(EncodedChunk(Encoding.DELTA, payload), target, 0, versions[0])
     assert bytes(target.get_chunk(0)) == steps[-1].tobytes()
-    assert checksum == xxh3_128_digest(versions[-1].get_chunk(0))
+    assert hashes == compute_hashes(versions[-1].get_chunk(0))
 
 
 def test_extents_compare_moved_bytes_with_their_old_offset():
@@ -209,7 +210,7 @@ def test_base_without_the_range_is_rejected(extents):
 
 
 @pytest.mark.parametrize(
-    ("decode", "word_count"), [(decode_chunk, 10_001), (decode_and_checksum_chunk, 10_000)]
+    ("decode", "word_count"), [(decode_chunk, 10_001), (decode_and_hash_chunk, 10_000)]
 )
 def test_corrupt_payloads_raise_only_checksum_mismatch(decode, word_count):
     words = generate_bf16_words(word_count)

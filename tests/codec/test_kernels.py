@@ -15,17 +15,25 @@ from xxhash import xxh3_128_digest
 from tests.support.weights import generate_bf16_words, perturb_words
 from weightcast.codec import byte_planes
 from weightcast.codec.delta_decoder import (
+    patch_and_hash,
+    patch_by_leaf,
     patch_in_kernel,
     read_planes,
-    rebuild_content,
     subtract_delta,
 )
 from weightcast.codec.delta_encoder import encode_changes, encode_delta
 from weightcast.errors import ChecksumMismatchError
 from weightcast.format.digest import hash_chunk
+from weightcast.format.linear_checksum import KERNEL_KEYS, LinearChecksum, compute_linear_checksum
 from weightcast.format.manifest import MAX_CHUNK_SIZE, MIN_CHUNK_SIZE
 from weightcast.kernels import compiler, loader
-from weightcast.kernels.interface import LEAF_SIZE, STEP_SIZE, Changes
+from weightcast.kernels.interface import (
+    LEAF_SIZE,
+    SCAN_SCRATCH_RATIO,
+    STEP_SIZE,
+    Changes,
+    ChunkPatch,
+)
 
 BASELINE_CPU_NAME = "x86-64" if platform.machine() == "x86_64" else "generic"
 
@@ -47,6 +55,17 @@ def view_bytes(words):
 
 def allocate_view(length):
     return memoryview(bytearray(length))
+
+
+def scan_chunk(kernels, parts, base, **options):
+    scratch = allocate_view(SCAN_SCRATCH_RATIO * len(base))
+    return kernels.scan_chunk(parts, base, scratch, KERNEL_KEYS, **options)
+
+
+def is_proved(kernels, changes, scan, base):
+    [lanes] = kernels.sum_changes([(changes, scan.borrows, len(base))], KERNEL_KEYS)
+    expected = LinearChecksum(*scan.hashes.linear_lanes)
+    return bool(lanes) and compute_linear_checksum(base) + LinearChecksum(*lanes) == expected
 
 
 @pytest.mark.parametrize("length", [0, 1, LEAF_SIZE, 2 * LEAF_SIZE, 5 * LEAF_SIZE + 3])
@@ -72,19 +91,20 @@ def test_scan_and_patch_match_numpy_and_the_libraries(kernels, length, changes):
     bounds = [0, 0, 1, *sorted(generator.integers(1, length, 50)), length]
     parts = [memoryview(bytes(content[start:end])) for start, end in pairwise(bounds)]
 
-    scan = kernels.scan_chunk(parts, base, allocate_view(length))
+    scan = scan_chunk(kernels, parts, base)
 
     payload = encode_changes(scan.changes, 0, length)
     assert payload == encode_delta(content, base)
     leaves = (content[start:][:LEAF_SIZE] for start in range(0, length, LEAF_SIZE))
-    assert scan.leaf_digests == [blake3(leaf).digest() for leaf in leaves]
-    assert (scan.checksum, scan.base_checksum) == (xxh3_128_digest(content), xxh3_128_digest(base))
-    assert kernels.prove_changes([(*read_planes([(payload, length)]), scan)])
-    assert patch_in_kernel(payload, base, output) == scan.checksum
+    assert scan.hashes.leaf_digests == [blake3(leaf).digest() for leaf in leaves]
+    assert scan.hashes.checksum == xxh3_128_digest(content)
+    assert LinearChecksum(*scan.hashes.linear_lanes) == compute_linear_checksum(content)
+    assert is_proved(kernels, *read_planes([(payload, length)]), scan, base)
+    assert patch_in_kernel([(payload, 1)], base, output) == scan.hashes.checksum
     assert bytes(output) == bytes(content)
     subtract_delta(payload, output, output)
     assert bytes(output) == bytes(base)
-    assert kernels.scan_chunk(parts, output, allocate_view(length), is_in_place=True) == scan
+    assert scan_chunk(kernels, parts, output, is_in_place=True) == scan
     assert bytes(output) == bytes(content)
 
 
@@ -108,57 +128,87 @@ def test_random_chunks_match_the_libraries(
     parts = [part.data for part in numpy.split(content, sorted(generator.integers(0, length, 9)))]
     expected_digests = [blake3(leaf).digest() for leaf in content.reshape(-1, LEAF_SIZE)]
 
-    scan = compiled_kernels.scan_chunk(parts, base.data, allocate_view(length))
+    scan = scan_chunk(compiled_kernels, parts, base.data)
 
-    assert scan.leaf_digests == compiled_kernels.hash_leaves(content.data) == expected_digests
-    assert (scan.checksum, scan.base_checksum) == (xxh3_128_digest(content), xxh3_128_digest(base))
+    assert (
+        scan.hashes.leaf_digests == compiled_kernels.hash_leaves(content.data) == expected_digests
+    )
+    assert scan.hashes.checksum == xxh3_128_digest(content)
+    assert LinearChecksum(*scan.hashes.linear_lanes) == compute_linear_checksum(content)
     assert encode_changes(scan.changes, 0, length) == encode_delta(content.data, base.data)
-    assert compiled_kernels.patch_chunk(base.data, scan.changes, base.data) == scan.checksum
+    patches, output = [(scan.changes, 1)], allocate_view(length)
+    assert is_proved(compiled_kernels, scan.changes, scan, base)
+    chunks = [ChunkPatch(base.data, patches, item) for item in (output, base.data)]
+    assert compiled_kernels.patch_chunks(chunks, linear_keys=KERNEL_KEYS) == [scan.hashes] * 2
+    assert bytes(output) == content.tobytes()
     assert numpy.array_equal(base, content)
 
 
-@pytest.mark.parametrize("plane_index", range(4))
+@pytest.mark.parametrize("plane_index", range(5))
 def test_planes_that_are_damaged_after_the_scan_fail_the_proof(kernels, plane_index):
     base_words = generate_bf16_words(LEAF_SIZE // 2)
     content = view_bytes(perturb_words(base_words, 0.01))
-    scan = kernels.scan_chunk([content], view_bytes(base_words), allocate_view(LEAF_SIZE))
-    [*scan.changes.gap_planes, *scan.changes.difference_planes][plane_index][7] ^= 1
-    assert not kernels.prove_changes([(scan.changes, scan)])
+    scan = scan_chunk(kernels, [content], base := view_bytes(base_words))
+    [*scan.changes.gap_planes, *scan.changes.difference_planes, scan.borrows][plane_index][7] ^= 1
+    assert not is_proved(kernels, scan.changes, scan, base)
 
 
 @pytest.mark.parametrize("changed_words", [slice(None), slice(None, None, 2), slice(-50_000, None)])
 def test_scan_refuses_a_dense_chunk_and_restores_the_base(kernels, changed_words):
-    base_words, buffer = generate_bf16_words(LEAF_SIZE // 2), allocate_view(2 * LEAF_SIZE)
+    base_words, buffer = generate_bf16_words(LEAF_SIZE // 2), allocate_view(3 * LEAF_SIZE)
     (words := base_words.copy())[changed_words] += 0x1234
     base = view_bytes(base_words.copy())
-    assert not kernels.scan_chunk([view_bytes(words)], base, buffer[:LEAF_SIZE], is_in_place=True)
+    assert not kernels.scan_chunk([view_bytes(words)], base, buffer, KERNEL_KEYS, is_in_place=True)
     assert bytes(base) == base_words.tobytes()
-    assert bytes(buffer[LEAF_SIZE:]) == bytes(LEAF_SIZE)
+    assert bytes(buffer[SCAN_SCRATCH_RATIO * LEAF_SIZE :]) == bytes(LEAF_SIZE)
 
 
+@pytest.mark.parametrize("returns_digest", [False, True])
 @pytest.mark.parametrize("gaps", [[LEAF_SIZE // 2], [5, (1 << 24) - 1, 0]])
-def test_change_outside_the_chunk_is_refused(kernels, gaps):
+def test_change_outside_the_chunk_is_refused(kernels, gaps, returns_digest):
     planes = [memoryview(bytes(gap >> shift & 255 for gap in gaps)) for shift in (0, 8, 16)]
     payload = encode_changes(Changes(planes, planes[:2]), 0, LEAF_SIZE)
-    buffer = allocate_view(2 * LEAF_SIZE)
+    base, buffer = allocate_view(LEAF_SIZE), allocate_view(2 * LEAF_SIZE)
     with pytest.raises(ChecksumMismatchError, match="beyond"):
-        patch_in_kernel(payload, allocate_view(LEAF_SIZE), buffer[:LEAF_SIZE])
+        patch_in_kernel([(payload, 1)], base, buffer[:LEAF_SIZE], returns_digest=returns_digest)
+    chunks = [(Changes(planes, planes[:2]), planes[0], LEAF_SIZE)]
+    assert kernels.sum_changes(chunks, KERNEL_KEYS) == [None]
     assert bytes(buffer[LEAF_SIZE:]) == bytes(LEAF_SIZE)
 
 
-def test_damaged_payload_gives_an_error_or_the_checksum_of_the_written_bytes(kernels):
+def test_damaged_payload_gives_an_error_or_the_hashes_of_the_written_bytes(kernels):
     base_words = generate_bf16_words(LEAF_SIZE // 2)
     base, output, error_count = view_bytes(base_words), allocate_view(LEAF_SIZE), 0
     payload = encode_delta(view_bytes(perturb_words(base_words, 0.002)), base)
     for offset in range(len(payload)):
         (damaged_payload := bytearray(payload))[offset] ^= 1 << offset % 8
-        try:
-            checksum = rebuild_content(bytes(damaged_payload), base, output, LEAF_SIZE)
-        except ChecksumMismatchError:
-            error_count += 1
-        else:
-            assert checksum == xxh3_128_digest(output)
+        for patch_content in (patch_by_leaf, patch_and_hash):
+            try:
+                hashes = patch_content(bytes(damaged_payload), base, output)
+            except ChecksumMismatchError:
+                error_count += 1
+            else:
+                assert hashes in (None, (blake3(output).digest(), xxh3_128_digest(output)))
     assert 0 < error_count < len(payload)
+
+
+@pytest.mark.parametrize(
+    ("fractions", "is_supported"),
+    [([0.01, 0.0, 0.05, 0.01], True), ([0.2] * 4, False), ([0] * 201, False)],
+)
+def test_chain_of_sparse_deltas_takes_one_pass(kernels, fractions, is_supported):
+    steps = [generate_bf16_words(LEAF_SIZE)]
+    for seed, fraction in enumerate(fractions):
+        steps.append(perturb_words(steps[-1], fraction, seed))
+    versions = list(map(view_bytes, steps))
+    chain = b"".join(encode_delta(new, old) for old, new in pairwise(versions))
+    output = memoryview(bytearray(versions[0]))
+    hashes = patch_and_hash(chain, output, output)
+    expected_content = bytes(versions[-1] if is_supported else versions[0])
+    expected_hashes = hash_chunk(expected_content), xxh3_128_digest(expected_content)
+    assert (bytes(output), hashes) == (expected_content, expected_hashes if is_supported else None)
+    partial_patch = encode_delta(versions[1][:LEAF_SIZE], versions[0][:LEAF_SIZE])
+    assert patch_and_hash(chain + partial_patch, output, output) is None
 
 
 def test_zstandard_without_batch_methods_gives_the_same_delta(kernels, monkeypatch):
@@ -171,15 +221,15 @@ def test_zstandard_without_batch_methods_gives_the_same_delta(kernels, monkeypat
         method = getattr(getattr(contexts, f"{name}or"), name)
         monkeypatch.setattr(contexts, f"{name}or", SimpleNamespace(**{name: method}))
     assert encode_delta(content, base) == payload
-    assert patch_in_kernel(payload, base, base) == xxh3_128_digest(content)
+    assert patch_in_kernel([(payload, 1)], base, base) == xxh3_128_digest(content)
 
 
 def test_buffers_of_unequal_lengths_are_refused(kernels):
     leaf = allocate_view(LEAF_SIZE)
     with pytest.raises(ValueError, match="other_lengths"):
-        kernels.scan_chunk([leaf[1:]], leaf, leaf)
+        scan_chunk(kernels, [leaf[1:]], leaf)
     with pytest.raises(ValueError, match="plane_lengths"):
-        kernels.patch_chunk(leaf, Changes([leaf[:1]], [leaf[:2], leaf[:2]]), leaf)
+        kernels.patch_chunks([ChunkPatch(leaf, [(Changes([leaf[:1]], [leaf[:2]] * 2), 1)], leaf)])
 
 
 @pytest.mark.parametrize("fault", ["no executable memory", "wrong digest"])

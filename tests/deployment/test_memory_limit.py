@@ -11,9 +11,9 @@ import pytest
 from tests.support.cluster import wait_until_async
 from tests.support.host import create_files, create_manifest, install_version, open_host
 from weightcast import InsufficientSpaceError, Publisher
-from weightcast.agent import memory_limit, retention
+from weightcast.agent import memory_limit, slot_cache
 from weightcast.config import GIB, MIB
-from weightcast.fleet.messages import RetentionPlan
+from weightcast.fleet.messages import HostPlan
 from weightcast.system import available_memory
 from weightcast.system.mapped_file import MappedFile
 from weightcast.system.tasks import cancel_tasks
@@ -56,7 +56,7 @@ async def test_host_keeps_updating_with_the_slots_that_fit(tmpfs_directory, limi
 
 
 async def test_host_reloads_once_it_has_space_again(tmpfs_directory, limit_memory, monkeypatch):
-    monkeypatch.setattr(retention, "RELOAD_RETRY_SECONDS", 0.05)
+    monkeypatch.setattr(slot_cache, "FILL_RETRY_SECONDS", 0.05)
     async with open_host(tmpfs_directory, 6) as host:
 
         async def reload_version(version):
@@ -65,13 +65,13 @@ async def test_host_reloads_once_it_has_space_again(tmpfs_directory, limit_memor
         for version in (2, 3):
             await install_version(host, version)
         limit_memory(0)
-        controller = retention.RetentionController(host, reload_version)
-        controller.set_plan(RetentionPlan(1, (1, 2), reload_versions=(1,)))
-        task = asyncio.create_task(controller.run())
+        cache = slot_cache.SlotCache(host, reload_version)
+        cache.set_plan(HostPlan((1, 2)))
+        task = asyncio.create_task(cache.run())
         try:
-            await wait_until_async(lambda: controller.reload_counts["failed"])
+            await wait_until_async(lambda: cache.fill_counts["failed"])
             limit_memory(GIB)
-            await wait_until_async(lambda: controller.reload_counts["succeeded"])
+            await wait_until_async(lambda: cache.fill_counts["succeeded"])
         finally:
             await cancel_tasks([task])
 

@@ -4,6 +4,7 @@ import asyncio
 import socket
 import threading
 import time
+from dataclasses import replace
 
 import aiohttp
 import pytest
@@ -23,8 +24,11 @@ CONFIG = ClusterConfig((), "fleet-token-for-tests")
 
 @pytest.fixture
 def port():
-    with socket.create_server(("127.0.0.1", 0)) as listener:
-        return listener.getsockname()[1]
+    """It is free on every address, because a test may listen on the wildcard."""
+    with socket.socket(socket.AF_INET6) as probe:
+        probe.setsockopt(socket.IPPROTO_IPV6, socket.IPV6_V6ONLY, 0)
+        probe.bind(("::", 0))
+        return probe.getsockname()[1]
 
 
 @pytest.fixture
@@ -93,7 +97,7 @@ async def test_invalid_host_name_is_a_connection_error():
 async def test_ipv6_listener_is_reachable(set_name_server, port, listen_host, dialed_host):
     set_name_server(lambda host: ["::1"])
     async with (
-        Server(CONFIG, f"{listen_host}:{port}", Router()),
+        Server(replace(CONFIG, allows_plaintext=True), f"{listen_host}:{port}", Router()),
         aiohttp.ClientSession(connector=create_connector()) as session,
     ):
         (await connection.dial(f"{dialed_host}:{port}", CONFIG, Role.FLEET)).close()
@@ -102,7 +106,7 @@ async def test_ipv6_listener_is_reachable(set_name_server, port, listen_host, di
 
 
 async def test_both_ends_of_an_idle_http_connection_send_keepalives(port):
-    with open_listener(f"127.0.0.1:{port}") as listener:
+    with open_listener(f"127.0.0.1:{port}", CONFIG) as listener:
         async with aiohttp.ClientSession(connector=create_connector()) as session:
             request = asyncio.ensure_future(session.get(f"http://127.0.0.1:{port}/"))
             with (await asyncio.get_running_loop().sock_accept(listener))[0] as accepted_socket:

@@ -13,13 +13,20 @@ from weightcast.engines.standin_weights import StandinWeights
 from weightcast.errors import ConfigurationError, InvalidWeightsError
 
 
-def compute_expected_tokens(weights: bytes, prompt: str, seed: int, read_bytes: int) -> list[int]:
+def hash_window(context: bytes, weights: bytes, read_bytes: int) -> bytes:
+    offset = int.from_bytes(context[:8], "little") % len(weights)
+    window = bytes(weights[(offset + index) % len(weights)] for index in range(read_bytes))
+    return hashlib.sha256(context + window).digest()
+
+
+def compute_expected_tokens(
+    weights: bytes, prompt: str, seed: int, read_bytes: int, adapter: bytes = b""
+) -> list[int]:
     context = hashlib.sha256(seed.to_bytes(8, "little") + prompt.encode()).digest()
     token_ids = []
     for _ in range(6):
-        offset = int.from_bytes(context[:8], "little") % len(weights)
-        window = bytes(weights[(offset + index) % len(weights)] for index in range(read_bytes))
-        token = hashlib.sha256(context + window).digest()[:4]
+        key = hash_window(context, adapter, min(read_bytes, len(adapter))) if adapter else context
+        token = hash_window(key, weights, read_bytes)[:4]
         token_ids.append(int.from_bytes(token, "little"))
         context = hashlib.sha256(context + token).digest()
     return token_ids
@@ -39,8 +46,9 @@ def test_published_test_vector(tmp_path):
     tensors=st.dictionaries(st.text("abé.1", min_size=1), st.binary(max_size=40), min_size=1),
     seed=st.integers(0, 2**64 - 1),
     read_bytes=st.integers(1, 300),
+    adapter=st.binary(max_size=400),
 )
-def test_tokens_do_not_depend_on_sharding_or_storage_order(tensors, seed, read_bytes):
+def test_tokens_do_not_depend_on_sharding_or_storage_order(tensors, seed, read_bytes, adapter):
     tensors = {**tensors, "z": b"1"}
     names = list(tensors)
     random.Random(seed).shuffle(names)
@@ -51,9 +59,11 @@ def test_tokens_do_not_depend_on_sharding_or_storage_order(tensors, seed, read_b
         for index in range(2)
     }
     content = b"".join(tensors[name] for name in sorted(tensors))
+    adapter_files = {"adapter_model.safetensors": memoryview(encode_safetensors({"a": adapter}))}
+    adapter_weights = StandinWeights(adapter_files) if adapter else None
     assert compute_tokens(
-        StandinWeights(files), "pré", seed, 6, read_bytes
-    ) == compute_expected_tokens(content, "pré", seed, read_bytes)
+        StandinWeights(files), "pré", seed, 6, read_bytes, adapter_weights
+    ) == compute_expected_tokens(content, "pré", seed, read_bytes, adapter)
 
 
 def test_version_without_tensors_is_rejected():

@@ -19,12 +19,15 @@ from tests.support.host import (
     run_executor,
     wait_for_serving_version,
 )
+from tests.support.patching import DEVICES
 from tests.support.tiny_model import CONTEXT_LENGTH, read_files, write_tiny_model
-from weightcast.engines import transformers_decoder, transformers_engine
 from weightcast.engines.interface import GenerationRequest
 from weightcast.engines.registry import EngineOptions, create_engine, open_recomputer
-from weightcast.engines.transformers_loader import ModelLoader
-from weightcast.errors import InvalidRequestError
+from weightcast.engines.transformers import decoder as transformers_decoder
+from weightcast.engines.transformers import engine as transformers_engine
+from weightcast.engines.transformers import loader as transformers_loader
+from weightcast.engines.transformers.loader import ModelLoader
+from weightcast.errors import ConfigurationError, InvalidRequestError
 from weightcast.worker import executor as executor_module
 
 SAMPLING = {"logprobs": 0, "ignore_eos": True}
@@ -186,9 +189,9 @@ async def test_load_precedes_the_passes_that_are_waiting(
         return original_load(*arguments)
 
     events, may_continue = [], threading.Event()
-    original_load = transformers_engine._load_and_test_model
+    original_load = transformers_engine._test_model
     monkeypatch.setattr(transformers_engine, "describe_prompt", describe_prompt)
-    monkeypatch.setattr(transformers_engine, "_load_and_test_model", load_model)
+    monkeypatch.setattr(transformers_engine, "_test_model", load_model)
     thread = executor.engine._thread
     monkeypatch.setattr(thread, "submit", submit := mock.Mock(wraps=thread.submit))
     request = GenerationRequest(
@@ -203,6 +206,55 @@ async def test_load_precedes_the_passes_that_are_waiting(
     assert events[:2] == ["pass", "load"]
     for sink in sinks:
         assert await sink.wait_for_outcome() in ("length", "stop")
+
+
+async def test_transformers_generates_during_a_load(executor, host, model_directories, monkeypatch):
+    has_started, may_finish = threading.Event(), threading.Event()
+    load_model = ModelLoader.load_model
+
+    def load_slowly(*arguments):
+        has_started.set()
+        may_finish.wait(60)
+        return load_model(*arguments)
+
+    monkeypatch.setattr(ModelLoader, "load_model", load_slowly)
+    monkeypatch.setattr(transformers_loader, "_load_network", from_pretrained := mock.Mock())
+    await install_version(host, 2, read_files(model_directories[2]))
+    await wait_until_async(has_started.is_set)
+    try:
+        sink = start_request(executor, GenerationRequest("hello", 1, parameters=SAMPLING))
+        await wait_until_async(lambda: sink.token_ids, timeout_seconds=30)
+    finally:
+        may_finish.set()
+    await wait_for_serving_version(executor, 2)
+    assert not from_pretrained.called
+
+
+@pytest.mark.parametrize("device", DEVICES)
+async def test_outputs_of_a_patched_copy_are_recomputed_exactly(
+    tmp_path, host, model_directories, device
+):
+    engine = create_engine("transformers", EngineOptions(max_loaded_versions=1, device=device))
+    request = GenerationRequest("hello", 20, parameters=SAMPLING)
+    parameters, copies = transformers_engine.get_engine_parameters(engine.device), set()
+    async with run_executor(tmp_path, engine) as executor:
+        for version, seed in enumerate([1, 2, 1], start=1):
+            if version > 1:
+                await install_version(host, version, read_files(model_directories[seed]))
+            await wait_for_serving_version(executor, version)
+            await (sink := start_request(executor, request)).wait_for_outcome()
+            expected = open_recomputer(parameters, model_directories[seed])(request)
+            assert (sink.token_ids, sink.logprobs) == (expected.token_ids, expected.logprobs)
+            assert not expected.inexactness
+            copies.add(executor._set.get_serving_version()._model._loaded.copy)
+    assert len(copies) == 1
+
+
+def test_a_device_is_refused_by_name():
+    with pytest.raises(ConfigurationError, match="cuda:99"):
+        create_engine("transformers", EngineOptions(device="cuda:99"))
+    with pytest.raises(ConfigurationError, match="--device cuda:0 needs --engine transformers"):
+        create_engine("standin", EngineOptions(device="cuda:0"))
 
 
 async def test_replay_is_not_a_stall(executor, monkeypatch):

@@ -1,20 +1,27 @@
 """The transformers engine computes with exactly the published tensors, or names the difference."""
 
 import json
+import operator
+import shutil
+from unittest import mock
 
 import pytest
 import torch
 import transformers
 from safetensors.torch import load_file, save_file
 
+from tests.support.patching import DEVICES, perturb_tensor
 from tests.support.tiny_model import write_tiny_model
+from weightcast.audit.scoring import TokenScorer
 from weightcast.engines.interface import GenerationRequest
-from weightcast.engines.transformers_decoder import generate_steps
-from weightcast.engines.transformers_loader import ModelLoader
+from weightcast.engines.transformers.decoder import generate_steps
+from weightcast.engines.transformers.loader import ModelLoader
+from weightcast.engines.transformers.template import create_template
 from weightcast.errors import InsufficientSpaceError, InvalidWeightsError
 from weightcast.system import available_memory, memory_reservation
 
 PROMPT_IDS = [5, 17, 42, 99]
+CPU = torch.device("cpu")
 NORM = "model.norm.weight"
 CONFIG = {
     "vocab_size": 257,
@@ -111,7 +118,7 @@ def test_copy_over_the_memory_limit_is_refused(tmp_path, monkeypatch, copy_cause
         change_tensors(tmp_path, lambda tensors: tensors | {NORM: torch.rand(32)})
     elif copy_cause == "experts":
         save_network(tmp_path, "qwen3_moe", **EXPERTS)
-    loader = ModelLoader(copies_weights=copy_cause == "one version")
+    loader = ModelLoader(CPU if copy_cause == "one version" else None)
     with pytest.raises(InsufficientSpaceError, match=r"memory limit.*headroom_bytes=1000"):
         loader.load_model(tmp_path)
     headrooms[0] = 1 << 20
@@ -130,8 +137,8 @@ def test_load_does_not_count_on_reserved_memory(tmp_path, monkeypatch, copies_we
         memory_reservation.reserve_memory(1 << 20),
         pytest.raises(InsufficientSpaceError, match=f"reserved_bytes={1 << 20}"),
     ):
-        ModelLoader(copies_weights).load_model(tmp_path)
-    ModelLoader(copies_weights).load_model(tmp_path)
+        ModelLoader(CPU if copies_weights else None).load_model(tmp_path)
+    ModelLoader(CPU if copies_weights else None).load_model(tmp_path)
 
 
 def test_tensor_of_a_wider_dtype_is_not_rounded(tmp_path):
@@ -177,6 +184,28 @@ def test_tensor_in_another_file_is_named(tmp_path, file_name):
     save_file({"v_head.weight": torch.ones(2)}, tmp_path / file_name)
     with pytest.raises(InvalidWeightsError, match=r"unused.*v_head"):
         ModelLoader().load_model(tmp_path)
+
+
+@pytest.mark.parametrize(
+    ("file_name", "settings", "cause"),
+    [
+        ("config.json", {"quantization_config": {"quant_method": "fp8"}}, "quant_method='fp8'"),
+        ("config.json", {"quantization_config": {"load_in_4bit": True}}, "quantization_config in"),
+        ("config.json", {"text_config": {"quantization_config": {"quant_method": "x"}}}, "'x'"),
+        ("config.json", {"compression_config": {"format": "int"}}, "compression_config in"),
+        ("hf_quant_config.json", {"quantization": {"quant_algo": "FP8"}}, "hf_quant_config.json"),
+        ("quantize_config.json", {"quant_method": "gptq"}, "quant_method='gptq'"),
+    ],
+)
+def test_quantized_model_is_refused_by_name_in_the_engine_and_the_audit(
+    tmp_path, file_name, settings, cause
+):
+    save_network(tmp_path)
+    path = tmp_path / file_name
+    path.write_text(json.dumps((json.loads(path.read_text()) if path.exists() else {}) | settings))
+    for load in (ModelLoader().load_model, TokenScorer):
+        with pytest.raises(InvalidWeightsError, match=f"{cause}.*no quantized model"):
+            load(tmp_path)
 
 
 def test_adapter_is_refused(tmp_path):
@@ -253,11 +282,63 @@ def test_private_copy_has_the_alignment_and_logprobs_of_the_mapped_file(tmp_path
     tensors = {name: tensor.clone() for name, tensor in tensors.items()}
     save_file(tensors, path, {"padding": "x" * padding_length})
     request = GenerationRequest(PROMPT_IDS, 20, parameters={"logprobs": 0, "ignore_eos": True})
-    mapped, copied = (ModelLoader(copies).load_model(tmp_path) for copies in (False, True))
+    mapped, copied = (ModelLoader(device).load_model(tmp_path) for device in (None, CPU))
     for first, second in zip(mapped.network.parameters(), copied.network.parameters(), strict=True):
         assert first.data_ptr() % 64 == second.data_ptr() % 64
     expected_steps = list(generate_steps(mapped, request, PROMPT_IDS))
     assert list(generate_steps(copied, request, PROMPT_IDS)) == expected_steps
+
+
+def compute_steps(model):
+    request = GenerationRequest(PROMPT_IDS, 8, parameters={"logprobs": 0, "ignore_eos": True})
+    return list(generate_steps(model, request, PROMPT_IDS))
+
+
+@pytest.mark.parametrize("device", [None, *DEVICES])
+@pytest.mark.parametrize(
+    ("model_type", "options"),
+    [("llama", {"tie_word_embeddings": True}), ("gpt2", {}), ("qwen3_moe", EXPERTS)],
+)
+def test_later_versions_equal_a_first_load(tmp_path, device, model_type, options):
+    device = device and torch.device(device)
+    run_exclusively = mock.Mock(wraps=operator.call)
+    loader, models = ModelLoader(device, run_exclusively), []
+    save_network(tmp_path / "0", model_type, **options)
+    for index in range(4):
+        directory = shutil.copytree(tmp_path / str(index), tmp_path / str(index + 1))
+        change_tensors(
+            directory,
+            lambda old, seed=index: {
+                name: perturb_tensor(item, 0.05, seed) if seed % 2 else item * 1.25
+                for name, item in old.items()
+            },
+        )
+        models.append((loader.load_model(directory), ModelLoader(device).load_model(directory)))
+        for model, expected_model in models[-2:]:
+            assert compute_steps(model) == compute_steps(expected_model)
+        if index:
+            loader.release_model(models[-2][0])
+    assert run_exclusively.call_count == 1
+    assert len({id(model.copy) for model, _ in models}) == (2 if device else 1)
+
+
+def test_tied_tensors_that_come_to_differ_are_not_loaded_as_one(tmp_path):
+    loader = ModelLoader()
+    network = save_network(tmp_path / "tied", tie_word_embeddings=True)
+    for index, factor in enumerate([1, 2, 1]):
+        directory = shutil.copytree(tmp_path / "tied", tmp_path / str(index))
+        head = network.lm_head.weight.detach() * factor
+        change_tensors(directory, lambda old, head=head: old | {"lm_head.weight": head})
+        expected_steps = compute_steps(ModelLoader().load_model(directory))
+        assert compute_steps(model := loader.load_model(directory)) == expected_steps
+        assert torch.equal(model.network.lm_head.weight, head)
+
+
+def test_network_with_a_closure_over_its_weights_is_no_template(tmp_path):
+    network = save_network(tmp_path)
+    assert create_template(network, network.state_dict())
+    network.model.norm.register_forward_hook(lambda *_: network.lm_head.weight[:1, None])
+    assert create_template(network, network.state_dict()) is None
 
 
 def compare_steps_with_forward_passes(directory):

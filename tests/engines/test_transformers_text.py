@@ -9,7 +9,7 @@ from hypothesis import example, given, settings
 from hypothesis import strategies as st
 
 from weightcast.engines.interface import GenerationRequest
-from weightcast.engines.transformers_text import Detokenizer, check_tool_support, tokenize_prompt
+from weightcast.engines.transformers.text import Detokenizer, check_tool_support, tokenize_prompt
 from weightcast.errors import InvalidRequestError
 
 CHAT_TEMPLATE = (

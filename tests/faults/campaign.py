@@ -12,6 +12,8 @@ from tests.faults.harness import Harness
 from tests.faults.history import Completion, Fault
 from tests.faults.revocations import record_revocation
 from tests.faults.rollbacks import draw_recent_version, record_rollback
+from tests.faults.storage_faults import impair_storage
+from tests.faults.tags import record_tag_operations
 from weightcast.devtools.cluster.network import NetworkHost
 from weightcast.devtools.cluster.process import ServerProcess
 
@@ -26,6 +28,24 @@ REVOCATION_TIMEOUT_SECONDS = 5.0
 LONG_PAUSE_SECONDS = 27.0  # A publish has a timeout of 20 s, and a rank waits 5 s longer.
 
 
+@contextmanager
+def _repeat_in_background(action: Callable[[], None], generator: random.Random) -> Iterator[None]:
+    """`action` then races with faults and publishes."""
+    stop = threading.Event()
+
+    def call_repeatedly() -> None:
+        while not stop.wait(generator.uniform(0, 3.0)):
+            action()
+
+    with ThreadPoolExecutor(1) as executor:
+        task = executor.submit(call_repeatedly)
+        try:
+            yield
+        finally:
+            stop.set()
+    task.result()
+
+
 class Campaign:
     """Stays within the fault model: one origin at a time has an old, empty or corrupt disk."""
 
@@ -37,11 +57,13 @@ class Campaign:
         restores_origins: bool = False,
         publishes_unloadable_versions: bool = False,
         controls_versions: bool = False,
+        controls_tags: bool = False,
         publish_interval_seconds: float = PUBLISH_INTERVAL_SECONDS,
     ) -> None:
         self._restores_origins = restores_origins
         self._publishes_unloadable_versions = publishes_unloadable_versions
         self._controls_versions = controls_versions
+        self._controls_tags = controls_tags
         self._publish_interval_seconds = publish_interval_seconds
         self._harness = harness
         self._cluster = harness.cluster
@@ -50,21 +72,31 @@ class Campaign:
         self._generator = random.Random(f"campaign-{harness.history.setup.seed}")
         self._overlay_generator = random.Random(f"overlay-{harness.history.setup.seed}")
         self._control_generator = random.Random(f"control-{harness.history.setup.seed}")
+        self._tag_generator = random.Random(f"tags-{harness.history.setup.seed}")
+        self._storage_generator = random.Random(f"storage-{harness.history.setup.seed}")
         self._unreliable_origin = self._cluster.origins[0]
 
-    def run(self, fault_count: int, output_count: int = 0) -> None:
-        """Inject faults until both counts are reached."""
-        harness = self._harness
-        while not self._has_reached(fault_count, output_count):
+    def run(self, fault_count: int, output_count: int = 0, min_seconds: float = 0.0) -> None:
+        """Inject faults until both counts are reached, and `min_seconds` have passed."""
+        harness, end = self._harness, time.monotonic() + min_seconds
+        while time.monotonic() < end or not self._has_reached(fault_count, output_count):
             harness.wait_for_archives()
             harness.back_up_origins()
             for agent in self._cluster.agents:
                 self._injector.save_disk(agent)
             self._unreliable_origin = self._generator.choice(self._cluster.origins)
             harness.recorder.start_publishing(self._publish_interval_seconds)
-            with self._control_versions() if self._controls_versions else nullcontext():
+            with ExitStack() as stack:
+                if self._controls_versions:
+                    stack.enter_context(
+                        _repeat_in_background(self._control_version, self._control_generator)
+                    )
+                if self._controls_tags:
+                    stack.enter_context(
+                        _repeat_in_background(self._control_tag, self._tag_generator)
+                    )
                 for _ in range(ROUNDS_PER_CONVERGENCE):
-                    with self._draw_overlay():
+                    with self._draw_overlay(), self._draw_storage_fault():
                         self._run_round()
             if self._cluster.spec.zone_count > 1:
                 self._run_zone_outage()
@@ -110,30 +142,29 @@ class Campaign:
             return self._injector.partition_zone(generator.randrange(zone_count))
         return nullcontext()
 
-    @contextmanager
-    def _control_versions(self) -> Iterator[None]:
-        """Roll back and revoke in the background, so that both race with faults and publishes."""
-        generator, recorder = self._control_generator, self._harness.recorder
-        history, config, stop = self._harness.history, self._cluster.config, threading.Event()
+    def _draw_storage_fault(self) -> AbstractContextManager[None]:
+        proxy, generator = self._cluster.storage_proxy, self._storage_generator
+        if proxy is None or generator.random() < 0.5:
+            return nullcontext()
+        return impair_storage(proxy, self._harness.history, generator)
 
-        def control_repeatedly() -> None:
-            while not stop.wait(generator.uniform(0, 3.0)):
-                version = draw_recent_version(history, generator)
-                if generator.random() < 0.6:
-                    request_id = f"rollback-{generator.getrandbits(64):x}"
-                    operation = record_rollback(history, config, version, request_id)
-                else:
-                    timeout_seconds = REVOCATION_TIMEOUT_SECONDS
-                    operation = record_revocation(history, config, version, timeout_seconds)
-                recorder.run_coroutine(operation)
+    def _control_version(self) -> None:
+        generator, histories = self._control_generator, list(self._harness.history.models.values())
+        history = generator.choice(histories) if len(histories) > 1 else histories[0]
+        config = self._cluster.config.select_model(history.setup.model)
+        version = draw_recent_version(history, generator)
+        if generator.random() < 0.6:
+            request_id = f"rollback-{generator.getrandbits(64):x}"
+            operation = record_rollback(history, config, version, request_id)
+        else:
+            operation = record_revocation(history, config, version, REVOCATION_TIMEOUT_SECONDS)
+        self._harness.recorder.run_coroutine(operation)
 
-        with ThreadPoolExecutor(1) as executor:
-            task = executor.submit(control_repeatedly)
-            try:
-                yield
-            finally:
-                stop.set()
-        task.result()
+    def _control_tag(self) -> None:
+        first = self._harness.recorder
+        recorder = self._tag_generator.choice([first, *first.others.values()])
+        config = self._cluster.config.select_model(recorder.history.setup.model)
+        record_tag_operations(recorder, config, self._tag_generator)
 
     def _run_zone_outage(self) -> None:
         generator, injector = self._overlay_generator, self._injector
@@ -151,16 +182,14 @@ class Campaign:
                 time.sleep(self._overlay_generator.choice([0.1, 1.0, 3.0, LONG_PAUSE_SECONDS]))
 
     def _run_restore(self) -> None:
-        """One host is paused, and one is down, until the new log has overtaken their versions."""
+        """One host is paused, and one is down, until the restored log has a new version."""
         injector, recorder = self._injector, self._harness.recorder
         agents = self._overlay_generator.sample(self._cluster.agents, 2)
         paused, killed = map(injector.get_host_processes, agents)
         with injector.pause(*paused), injector.kill(*killed):
-            lost_version = recorder.training.head_version + 1  # One may be in progress.
             self._harness.restore_origins()
             time.sleep(self._overlay_generator.uniform(0, 10))
-            while recorder.publish_versions() < lost_version:
-                pass
+            recorder.publish_versions()
         time.sleep(self._overlay_generator.uniform(0, 10))
 
     def _run_unloadable_versions(self) -> None:

@@ -13,11 +13,13 @@ from tests.faults.history import (
     LEARNER_HUNG,
     ROLLBACK_PUBLISHER,
     Completion,
+    Fault,
     Fetch,
     History,
     LogRead,
     Publish,
     Revocation,
+    TagRead,
 )
 from tests.faults.timeline import FaultTimeline, Interval, find_longest_gap, overlaps
 
@@ -39,6 +41,7 @@ def check_availability(
     for fetch in history.get_records(Fetch):
         if (
             fetch.weights_sha256 is None
+            and not log.is_lost(fetch.version, fetch.end)
             and log.published.find_first_time(fetch.version) <= fetch.start
             and fetch.end < log.find_protection_end(fetch.version, history.setup.max_pin_seconds)
             and not overlaps(timeline.quorum_outages, fetch.start, fetch.end)
@@ -136,7 +139,20 @@ def _is_failure_justified(
         return any(
             p.publisher not in (publish.publisher, ROLLBACK_PUBLISHER) and p.start < publish.end
             for p in log.publishes
+        ) or any(
+            p.publisher == publish.publisher and p.start < fault.end
+            for fault in history.get_records(Fault)
+            if fault.kind == "takeover_of_running_cluster" and fault.start < publish.end
+            for p in log.publishes
         )
+    if publish.error == "ConfigurationError" and any(
+        p.publisher == publish.publisher and p.start < restore.time < publish.end
+        for restore in log.restores
+        for p in log.publishes
+    ):
+        return True  # A restore ends every Publisher.
+    if publish.error == "AuthenticationError":  # No fault changes a secret or a certificate.
+        return False
     if publish.error == "RankFailedError":
         return any(start < publish.end for start, _ in timeline.learner_faults)
     recent_start = publish.start - MAX_PUBLISH_SECONDS
@@ -148,6 +164,7 @@ def _is_failure_justified(
         has_outage
         or overlaps(timeline.learner_faults, recent_start, publish.end)
         or _may_refuse_rollback(publish, history, log)
+        or _may_refuse_base(publish, history)
     )
     return has_cause and _is_timeout_justified(publish.start, publish.end, history, timeline)
 
@@ -156,9 +173,18 @@ def _may_fill_archive(
     publish: Publish, history: History, log: ObservedLog, timeline: FaultTimeline
 ) -> bool:
     """Return whether the protected versions and the upload, all in full, exceed the limit."""
-    setup = history.setup
-    if setup.archive_limit_bytes is None:
+    if (limit_bytes := history.setup.archive_limit_bytes) is None:
         return False
+    logs = {item: log if item is history else ObservedLog(item) for item in history.models.values()}
+    return limit_bytes < sum(
+        _count_required_bytes(publish, *item, timeline) for item in logs.items()
+    )
+
+
+def _count_required_bytes(
+    publish: Publish, history: History, log: ObservedLog, timeline: FaultTimeline
+) -> int:
+    setup = history.setup
     expiry_time = publish.start - setup.max_pin_seconds - EXPIRY_MARGIN_SECONDS
     for first, last in sorted(timeline.quorum_outages, key=lambda outage: -outage[1]):
         if first < publish.start and expiry_time < last:  # Versions do not age on stopped origins.
@@ -170,9 +196,27 @@ def _may_fill_archive(
         for completion in history.get_records(Completion)
         if completion.start < publish.end
         and publish.start < completion.end + EVALUATION_PROTECTION_SECONDS + EXPIRY_MARGIN_SECONDS
-    }.intersection(range(first_version))
+    }
+    evaluated_versions |= {
+        attempt.content.base_version
+        for adapter in history.models.values()
+        for attempt in (adapter.get_records(Publish) if adapter.base is history else ())
+        if attempt.start <= publish.end
+    }
+    tag_reads = [read for read in history.get_records(TagRead) if read.start < publish.end]
+    evaluated_versions.update(*(read.tags.values() for read in tag_reads[-1:]))
+    evaluated_versions.intersection_update(range(first_version))
     pack_count = protected_count + (MAX_BASE_SIZE_RATIO + 1) * (len(evaluated_versions) + 1)
-    return pack_count * (setup.model_bytes + PACK_OVERHEAD_BYTES) > setup.archive_limit_bytes
+    return pack_count * (setup.model_bytes + PACK_OVERHEAD_BYTES)
+
+
+def _may_refuse_base(publish: Publish, history: History) -> bool:
+    if history.base is None or publish.error != "VersionUnavailableError":
+        return False
+    return any(
+        revocation.version == publish.content.base_version and revocation.start < publish.end
+        for revocation in history.base.get_records(Revocation)
+    )
 
 
 def _may_refuse_rollback(publish: Publish, history: History, log: ObservedLog) -> bool:

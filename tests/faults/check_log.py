@@ -2,10 +2,12 @@
 
 import math
 from bisect import bisect_left
-from collections import Counter, defaultdict
+from collections import defaultdict
 from collections.abc import Iterable, Iterator
 from itertools import accumulate, groupby
 from typing import NamedTuple
+
+from msgspec.structs import replace
 
 from tests.faults.history import (
     LEARNER_HUNG,
@@ -16,6 +18,7 @@ from tests.faults.history import (
     LogRead,
     Publish,
     Record,
+    Restore,
     Session,
 )
 from tests.faults.reference import Content
@@ -56,6 +59,7 @@ class ObservedLog:
 
     def __init__(self, history: History) -> None:
         self.publishes = history.get_records(Publish)
+        self.restores = history.get_records(Restore)
         self.reads = [read for read in history.get_records(LogRead) if read.entries is not None]
         self.attempts: dict[str | None, list[Publish]] = defaultdict(list)
         self.claims: list[tuple[Entry, Record]] = []
@@ -68,13 +72,14 @@ class ObservedLog:
                 observations.append((publish.end, publish.version, publish))
         for read in self.reads:
             self.claims += [(entry, read) for entry in read.entries]
-            observations.append((read.end, len(read.entries), read))
+            observations.append((read.end, _get_last_version(read), read))
         observations += [(s.end, s.version, s) for s in history.get_records(Session)]
         observations += [
             (completion.first_token_time, completion.version, completion)
             for completion in history.get_records(Completion)
             if completion.labels
         ]
+        self._claim_unacknowledged_commits(history)
         self.entries = {entry.version: entry for entry, _ in reversed(self.claims)}
         # Every one of these observations proves that the version was published by then.
         self.published = VersionObservations(observations)
@@ -84,6 +89,23 @@ class ObservedLog:
             for version, entry in self.entries.items()
             for attempt in self.attempts.get(entry.request_id, ())
         )
+
+    def _claim_unacknowledged_commits(self, history: History) -> None:
+        """A restore can lose a version between its commit and any reply or read that names it."""
+        for restore in self.restores:
+            labels = {label for c in history.get_records(Completion) for label in c.labels}
+            digests = {p.request_id: p.digest for p in self.publishes if p.digest}
+            entries = [entry for entry, _ in self.claims if entry.version < restore.next_version]
+            version = max(entry.version for entry in entries) + 1
+            self.claims += [
+                (Entry(version, digests[p.request_id], p.request_id), p)
+                for p in self.publishes
+                if p.may_commit and p.version is None and p.start < restore.time
+                if restore.has_skipped(version) and (version, digests.get(p.request_id)) in labels
+            ]
+
+    def is_lost(self, version: int, time: float = math.inf) -> bool:
+        return any(r.has_skipped(version) and r.time < time for r in self.restores)
 
     def find_protection_end(self, version: int, max_pin_seconds: float) -> float:
         """Return the earliest time at which no request can pin `version` any more."""
@@ -98,6 +120,10 @@ class ObservedLog:
     def is_unloadable(self, version: int) -> bool:
         content = self.get_content(version)
         return content is not None and content.is_unloadable
+
+
+def _get_last_version(read: LogRead) -> int:
+    return read.entries[-1].version if read.entries else 0
 
 
 def check_log(log: ObservedLog) -> Iterator[Violation]:
@@ -117,15 +143,20 @@ def _check_agreement(log: ObservedLog) -> Iterator[Violation]:
             message = f"{entry} differs from {log.entries[entry.version]}"
             yield Violation("P2", message, (record,))
     for read in log.reads:
-        if [entry.version for entry in read.entries] != list(range(1, len(read.entries) + 1)):
-            yield Violation("P2", "versions do not count from 1 without gaps", (read,))
+        last_version = _get_last_version(read)
+        restores = [restore for restore in log.restores if restore.next_version <= last_version]
+        expected = [
+            v for v in range(1, last_version + 1) if not any(r.has_skipped(v) for r in restores)
+        ]
+        if [entry.version for entry in read.entries] != expected:
+            yield Violation("P2", "versions do not count from 1 with only declared gaps", (read,))
 
 
 def _check_real_time_order(log: ObservedLog) -> Iterator[Violation]:
     for read in log.reads:
         version, evidence = log.published.find_highest_before(read.start)
-        if len(read.entries) < version:
-            message = f"a log read ends at version {len(read.entries)} after {version=} was seen"
+        if (last_version := _get_last_version(read)) < version:
+            message = f"a log read ends at version {last_version} after {version=} was seen"
             yield Violation("P2", message, (*evidence, read))
     for version, entry in log.entries.items():
         attempts = log.attempts.get(entry.request_id)
@@ -134,7 +165,7 @@ def _check_real_time_order(log: ObservedLog) -> Iterator[Violation]:
 
 
 def _check_entries(log: ObservedLog) -> Iterator[Violation]:
-    request_counts = Counter(entry.request_id for entry in log.entries.values())
+    request_versions: dict[str | None, int] = {}
     digests: dict[Content, str] = {}
     contents: dict[str, Content] = {}
     for version, entry in sorted(log.entries.items()):
@@ -142,12 +173,17 @@ def _check_entries(log: ObservedLog) -> Iterator[Violation]:
         if not attempts:
             yield Violation("P2", f"no recorded publish produced {entry}")
             continue
-        if request_counts[entry.request_id] > 1:
+        # A request is published again only after a restore has lost its entry.
+        previous = request_versions.get(entry.request_id)
+        request_versions[entry.request_id] = version
+        if previous and not any(
+            r.has_skipped(previous) and r.next_version < version for r in log.restores
+        ):
             yield Violation("P2", f"{entry.request_id=} was published twice", attempts)
         for rank in {a.rank for a in attempts} - {a.rank for a in attempts if a.may_commit}:
             message = f"{version=} is published, but {rank=} only reported definite failures"
             yield Violation("P2", message, attempts)
-        content = attempts[0].content
+        content = replace(attempts[0].content, base_version=0)
         if (
             digests.setdefault(content, entry.digest) != entry.digest
             or contents.setdefault(entry.digest, content) != content

@@ -7,8 +7,14 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import nullcontext
 from functools import partial
 
-from tests.faults.check_log import MAX_VERSION_LAG, ObservedLog, VersionObservations, Violation
-from tests.faults.history import Completion, Fetch, History, Restore, Session, SessionDeletion
+from tests.faults.check_log import (
+    MAX_CLOCK_RATE_ERROR,
+    MAX_VERSION_LAG,
+    ObservedLog,
+    VersionObservations,
+    Violation,
+)
+from tests.faults.history import Completion, Fetch, History, Session, SessionDeletion
 from tests.faults.models import Model, create_model
 from tests.faults.timeline import FaultTimeline, overlaps
 
@@ -24,18 +30,27 @@ ABORT_CODES = {
 }
 # Expiry is measured on other machines' clocks, from a moment inside the creating request.
 EXPIRY_MARGIN_SECONDS = 5.0
+MAX_ADAPTER_AGE_SECONDS = 30.0 * (1 + MAX_CLOCK_RATE_ERROR)  # Of a gateway's knowledge of the head.
 # Hashing releases the GIL, but threads only gain if each step hashes this much per thread.
 STEP_BYTES_PER_THREAD = 65536
 # Random seeds of 31 bits collide in a long run, but three outputs hardly ever share one.
 MAX_OUTPUTS_PER_RANDOM_SEED = 2
 
 
-def check_contents(history: History, log: ObservedLog) -> Iterator[Violation]:
+def check_contents(
+    history: History,
+    log: ObservedLog,
+    base_log: ObservedLog | None = None,
+    *,
+    are_tokens_checked: bool = True,
+) -> Iterator[Violation]:
     """P1, P2: recompute every token received, of unfinished outputs too, and every fetched copy."""
     records_by_version: dict[int, list[Completion | Fetch]] = defaultdict(list)
     for completion in history.get_records(Completion):
         if len(completion.labels) > 1 or (completion.token_ids and not completion.labels):
             yield Violation("P1", "an output does not carry exactly one version", (completion,))
+        elif set(completion.reported_models) - {history.setup.model}:
+            yield Violation("P1", "an output names another model", (completion,))
         elif completion.labels and (message := _find_seed_defect(completion)):
             yield Violation("seed", message, (completion,))
         elif completion.labels and not completion.is_resume_altered:
@@ -44,6 +59,7 @@ def check_contents(history: History, log: ObservedLog) -> Iterator[Violation]:
         if fetch.weights_sha256 is not None:
             records_by_version[fetch.version].append(fetch)
     model = create_model(history.setup)
+    base_model = history.base and create_model(history.base.setup)
     step_read_bytes = history.setup.step_read_bytes
     thread_count = min(step_read_bytes // STEP_BYTES_PER_THREAD, len(os.sched_getaffinity(0)))
     for version, records in sorted(records_by_version.items()):
@@ -51,7 +67,18 @@ def check_contents(history: History, log: ObservedLog) -> Iterator[Violation]:
         if content is None:
             yield Violation("P2", f"{version=} was served but is not published", (records[0],))
             continue
-        model.select_content(content)
+        base_labels = []
+        if base_log is not None:
+            if (base_content := base_log.get_content(content.base_version)) is None:
+                yield Violation("P2", f"the base of {version=} is not published", (records[0],))
+                continue
+            base_entry = base_log.entries[content.base_version]
+            base_labels = [(history.setup.base_model, base_entry.version, base_entry.digest)]
+        if are_tokens_checked:
+            model.select_content(content)
+        if are_tokens_checked and base_model:
+            base_model.select_content(base_content)
+            model.select_base(base_model)
         outputs = []
         for record in records:
             if isinstance(record, Fetch):
@@ -59,9 +86,11 @@ def check_contents(history: History, log: ObservedLog) -> Iterator[Violation]:
                     yield Violation("P2", f"fetch of {version=} is not {content}", (record,))
             elif record.labels[0][1] != log.entries[version].digest:
                 yield Violation("P1", f"the digest is not that of {version=}", (record,))
+            elif record.base_labels != base_labels:
+                yield Violation("P1", f"{version=} has {base_labels=}", (record,))
             elif content.is_unloadable:
                 yield Violation("P1", f"{version=} was served without a tensor", (record,))
-            else:
+            elif are_tokens_checked:
                 outputs.append(record)
         find_violation = partial(_find_wrong_token, model)
         with ThreadPoolExecutor(thread_count) if thread_count > 1 else nullcontext() as executor:
@@ -104,8 +133,12 @@ def check_seeds(history: History) -> Iterator[Violation]:
 
 
 def observe_workers(history: History) -> dict[str, VersionObservations]:
-    """Return the versions on which each worker admitted new requests sent straight to it."""
-    observations: dict[str, list] = {worker: [] for worker in history.setup.worker_hosts}
+    """Return the versions on which each worker admitted new requests sent straight to it.
+
+    Gateways choose an adapter's version, so for an adapter the keys are gateways.
+    """
+    addresses = history.setup.gateways if history.base else history.setup.worker_hosts
+    observations: dict[str, list] = {address: [] for address in addresses}
     for completion in history.get_records(Completion):
         if completion.address in observations and completion.is_new_work and completion.labels:
             observation = (completion.first_token_time, completion.version, completion)
@@ -124,9 +157,10 @@ def check_admission(
             if completion.version < version:
                 message = f"{completion.address} went from {version=} to {completion.version}"
                 yield Violation("P3", message, (*evidence, completion))
+    max_lag, age_seconds = (0, MAX_ADAPTER_AGE_SECONDS) if history.base else (MAX_VERSION_LAG, 0.0)
     for record in [*admitted, *history.get_records(Session)]:
-        head, evidence = log.published.find_highest_before(record.start)
-        if head - record.version > MAX_VERSION_LAG:
+        head, evidence = log.published.find_highest_before(record.start - age_seconds)
+        if head - record.version > max_lag:
             message = f"new work was admitted on version {record.version} after {head=}"
             yield Violation("P5", message, (*evidence, record))
 
@@ -178,13 +212,6 @@ def check_sessions(history: History) -> Iterator[Violation]:
     for deletion in history.get_records(SessionDeletion):
         if deletion.is_acknowledged:
             deletions[deletion.session_id].append(deletion)
-    restores = history.get_records(Restore)
-
-    def is_undone(deletion: SessionDeletion, time: float) -> bool:
-        return any(
-            r.backup_start < deletion.end and deletion.start < r.time < time for r in restores
-        )
-
     for completion in history.get_records(Completion):
         if completion.session_id is None or not completion.labels:
             continue
@@ -192,7 +219,7 @@ def check_sessions(history: History) -> Iterator[Violation]:
         earlier_deletions = [
             deletion
             for deletion in deletions[completion.session_id]
-            if deletion.end < completion.start and not is_undone(deletion, completion.end)
+            if deletion.end < completion.start
         ]
         lifetime_seconds = history.setup.max_pin_seconds + EXPIRY_MARGIN_SECONDS
         if session is None:

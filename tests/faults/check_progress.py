@@ -2,6 +2,7 @@
 
 import math
 from bisect import bisect_left
+from collections import Counter
 from collections.abc import Callable, Iterator
 from itertools import accumulate, dropwhile, filterfalse
 from statistics import median, quantiles
@@ -17,19 +18,26 @@ from tests.faults.history import (
     SessionDeletion,
     TokenCount,
 )
-from tests.faults.timeline import FaultTimeline, Interval, find_longest_gap, overlaps
+from tests.faults.timeline import (
+    FaultTimeline,
+    Interval,
+    find_longest_gap,
+    merge_intervals,
+    overlaps,
+)
+from weightcast.devtools.bench.probes import PROBE_PROMPT
 
 ACTIVATION_LIMIT_SECONDS = 30.0
 MIN_THROUGHPUT_RATIO = 0.85
 THROUGHPUT_WINDOW_SECONDS = 1.0
 MIN_STEADY_WINDOW_COUNT = 10
 # An abort is decided before its client receives it, from heartbeats that are up to 0.5 s old, and
-# a gateway reuses that decision for 1 s. So a pin that ended shortly before it still counts.
+# a gateway reuses that decision for 1 s.
 PLANNING_DELAY_SECONDS = 1.0
 COMMIT_NOTICE_SECONDS = 1.0  # From a publication until a healthy worker knows of it.
 SESSION_NOTICE_SECONDS = 1.0  # From the start of a session's creation until the planner has it.
 MIN_PINS_PER_KEEPER = 32  # A version gets a second keeper above this number.
-SLOT_SHORTAGE_CODES = {"version_unavailable", "worker_lost"}
+NO_HOLDER_CODES = {"version_unavailable", "worker_lost"}
 
 Pin = tuple[range, float, float]  # The versions that it may be on, its start and its end.
 
@@ -55,16 +63,18 @@ def check_activation(
     """
     history_end = max((c.start for c in history.get_records(Completion)), default=-math.inf)
     pins = []
+    if history.setup.is_in_place:
+        yield from _check_new_work(history, log, timeline)
     if history.setup.is_in_place and len(workers) > 1:
         pins = _list_request_pins(
             history, log, lambda c: _is_late_request(c, history, log, timeline)
         )
         pins += _list_session_renewals(history, log, timeline)
-    keeping_spans = [
+    keeping_spans = merge_intervals(
         (max(start, superseded_time), end)
         for versions, start, end in pins
         if (superseded_time := log.begun.find_first_time(versions.start + 1)) < end
-    ]
+    )
     if pins:
         yield from _check_keeper_count(pins, log, workers, timeline, history_end)
         yield from _check_kept_versions(history, pins, log, timeline)
@@ -84,6 +94,26 @@ def check_activation(
                 )
                 yield Violation("P4", message)
                 break
+
+
+def _check_new_work(
+    history: History, log: ObservedLog, timeline: FaultTimeline
+) -> Iterator[Violation]:
+    """Whatever workers keep, no new request gets an older version 30 s after a publication."""
+    loadable_versions = sorted(filterfalse(log.is_unloadable, log.entries))
+    for completion in history.get_records(Completion):
+        if not (completion.version and completion.is_new_work):
+            continue
+        if not (version := next((v for v in loadable_versions if v > completion.version), None)):
+            continue
+        impairments = timeline.all_intervals  # A gateway's client does not learn of the worker.
+        if _is_direct_admission(completion, history):
+            impairments = timeline.get_worker_faults(completion.address) + timeline.quorum_outages
+        published_time = log.published.find_first_time(version)
+        delay_seconds = find_longest_gap(impairments, published_time, completion.start)
+        if delay_seconds > ACTIVATION_LIMIT_SECONDS + COMMIT_NOTICE_SECONDS:
+            message = f"a new request got an older version {delay_seconds:.1f} s after {version=}"
+            yield Violation("P4", message, (completion,))
 
 
 def _is_direct_admission(completion: Completion, history: History) -> bool:
@@ -110,13 +140,18 @@ def _check_kept_versions(
         if completion.version and _is_direct_admission(completion, history):
             admissions.setdefault((completion.address, completion.version), []).append(completion)
     loadable_versions = sorted(filterfalse(log.is_unloadable, log.entries))
+    pinned_spans = {
+        version: merge_intervals(
+            (first, last) for versions, first, last in pins if version in versions
+        )
+        for version in {version for _, version in admissions}
+    }
     for (worker, version), completions in admissions.items():
         if not (next_version := next((v for v in loadable_versions if v > version), None)):
             continue
         start = max(log.published.find_first_time(next_version), min(c.end for c in completions))
         last_completion = max(completions, key=lambda completion: completion.start)
-        spans = [(first, last) for versions, first, last in pins if version in versions]
-        spans += timeline.get_worker_faults(worker) + timeline.quorum_outages
+        spans = pinned_spans[version] + timeline.get_worker_faults(worker) + timeline.quorum_outages
         delay_seconds = find_longest_gap(spans, start, last_completion.start)
         if delay_seconds > ACTIVATION_LIMIT_SECONDS:
             message = f"{worker} kept the old {version=} for {delay_seconds:.1f} s without a pin"
@@ -214,16 +249,12 @@ def check_throughput(throughput: Throughput | None) -> Iterator[Violation]:
 def check_completion(
     history: History, log: ObservedLog, timeline: FaultTimeline
 ) -> Iterator[Violation]:
-    """P8: a gateway aborts only past max_pin_seconds, or when the fleet may have had no slot."""
+    """P8: a gateway aborts only past max_pin_seconds, or when no host could run the version."""
     setup = history.setup
     session_versions = {s.session_id: s.version for s in history.get_records(Session)}
     deletions = reversed(history.get_records(SessionDeletion))
     deletion_starts = {deletion.session_id: deletion.start for deletion in deletions}
-    all_pins = _list_session_pins(history, log) + _list_request_pins(history, log, lambda _: False)
-    # A waiting request outranks idle sessions, so their versions do not explain its abort.
-    training_pins = _list_request_pins(history, log, lambda c: bool(c.weight_version))
     for completion in history.get_records(Completion):
-        pins = all_pins if completion.weight_version else training_pins
         start, end, session_id = completion.start, completion.end, completion.session_id
         if completion.address not in setup.gateways or completion.error_code not in ABORT_CODES:
             continue
@@ -238,25 +269,22 @@ def check_completion(
         impairments = timeline.quorum_outages + timeline.get_process_faults(completion.address)
         if overlaps(impairments, start, end):
             continue
-        if completion.error_code not in SLOT_SHORTAGE_CODES:
-            yield Violation("P8", "no lack of slots can cause this abort", (completion,))
+        if completion.error_code not in NO_HOLDER_CODES:
+            yield Violation("P8", "no lack of hosts can cause this abort", (completion,))
             continue
-        head_version = log.begun.find_highest_before(end)[0]
+        # Versions take turns, so one holder suffices. Two slots leave none for an old version.
+        has_old_slot = setup.is_in_place or setup.max_resident_versions > 2
+        if has_old_slot and (host_count := timeline.count_healthy_hosts(start, end)):
+            yield Violation(
+                "P8", f"aborted although {host_count} hosts were healthy", (completion,)
+            )
+            continue
         version = completion.find_pinned_version(session_versions)
-        version_count = _count_peak_versions(pins, end - PLANNING_DELAY_SECONDS, end, head_version)
-        if setup.is_in_place and (version or 1) < head_version:
-            keeper_count = timeline.count_healthy_hosts(start, end) - 1
-            if evidence := _find_remaining_holder(history, completion, version, timeline):
-                message = f"aborted although {evidence.address} still ran {version=}"
-                yield Violation("P8", message, (completion, evidence))
-            elif max(version_count, 1) <= keeper_count:
-                message = f"aborted although {version_count} old versions fit {keeper_count=}"
-                yield Violation("P8", message, (completion,))
-            continue
-        slot_count = timeline.count_healthy_hosts(start, end) * (setup.max_resident_versions - 2)
-        if max(version_count, 1) <= slot_count:
-            message = f"aborted although {version_count} pinned old versions fit {slot_count} slots"
-            yield Violation("P8", message, (completion,))
+        if setup.is_in_place and (
+            evidence := _find_remaining_holder(history, completion, version, timeline)
+        ):
+            message = f"aborted although {evidence.address} still ran {version=}"
+            yield Violation("P8", message, (completion, evidence))
 
 
 def _find_remaining_holder(
@@ -318,6 +346,8 @@ def _list_request_pins(
     pins = []
     for completion in filterfalse(is_excluded, history.get_records(Completion)):
         start, end = completion.start, completion.end
+        if completion.prompt == PROBE_PROMPT:  # It pins nothing while it waits for its version.
+            start = end
         is_admissible = completion.error_code != "session_expired"
         if version := completion.find_pinned_version(session_versions if is_admissible else {}):
             pins.append((range(version, version + 1), start, end))
@@ -329,12 +359,16 @@ def _list_request_pins(
 def _count_peak_versions(pins: list[Pin], start: float, end: float, head_version: int) -> int:
     """Return the most versions besides `head_version` that may have been pinned at one moment."""
     pins = [pin for pin in pins if pin[1] <= end and start <= pin[2]]
-    pins.sort(key=lambda pin: pin[0].stop)  # Then the greedy assignment below is a largest one.
+    events = [(max(start, first), False, versions) for versions, first, _ in pins]
+    events += [(last, True, versions) for versions, _, last in pins]
+    pin_counts: Counter[range] = Counter()
     peak_count = 0
-    for moment in {max(start, first) for _, first, _ in pins}:
+    for _, is_end, changed in sorted(events, key=lambda event: event[:2]):
+        pin_counts += {changed: -1 if is_end else 1}
         versions: set[int] = set()
-        for candidates, first, last in pins:
-            if first <= moment <= last and (unused := set(candidates) - versions - {head_version}):
-                versions.add(min(unused))
+        # In this order, the greedy assignment is a largest one.
+        for candidates in sorted(pin_counts, key=lambda item: item.stop):
+            unused = sorted(set(candidates) - versions - {head_version})
+            versions.update(unused[: pin_counts[candidates]])
         peak_count = max(peak_count, len(versions))
     return peak_count

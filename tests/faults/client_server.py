@@ -25,6 +25,8 @@ ERROR_STATUSES = {weightcast.RequestRefusedError: 503, weightcast.RequestAborted
 
 def format_completion(completion: weightcast.Completion) -> dict:
     return {
+        **{name: value for name, value in completion.response.items() if name.startswith("base_")},
+        "weight_model": completion.weight_model,
         "weight_version": completion.weight_version,
         "weight_digest": completion.weight_digest,
         "seed": completion.response.get("seed"),
@@ -94,9 +96,9 @@ class ClientServer:
                     await write_event(format_error(error))
         return response
 
-    async def create_session(self, _: web.Request) -> web.Response:
-        block = AsyncExitStack()
-        session = await block.enter_async_context(self._client.open_session())
+    async def create_session(self, request: web.Request) -> web.Response:
+        block, arguments = AsyncExitStack(), await request.json() if request.body_exists else {}
+        session = await block.enter_async_context(self._client.open_session(**arguments))
         self._session_blocks[session.session_id] = block
         body = {"session_id": session.session_id, "weight_version": session.weight_version}
         return web.json_response(body)

@@ -63,6 +63,7 @@ class RecordingClient:
             **({} if completion.is_seed_omitted else {"seed": completion.seed}),
             **self._model.get_request_fields(completion),
         }
+        body |= self._get_model_field(completion.model)
         for name in ("weight_version", "min_weight_version"):
             if (version := getattr(completion, name)) is not None:
                 body[name] = version
@@ -102,6 +103,10 @@ class RecordingClient:
             self._history.add_record(completion)
         return parser.resume_token
 
+    def _get_model_field(self, model: str | None = None) -> dict[str, str]:
+        history = self._history
+        return {"model": model or history.setup.model} if history.has_named_models else {}
+
     async def _read_stream(
         self,
         response: aiohttp.ClientResponse,
@@ -119,9 +124,9 @@ class RecordingClient:
         parser.finish_response()
 
     async def create_session(self, address: str) -> Session | None:
-        start = get_time()
+        start, url = get_time(), f"{self._scheme}://{address}/v1/sessions"
         try:
-            async with self._http.post(f"{self._scheme}://{address}/v1/sessions") as response:
+            async with self._http.post(url, json=self._get_model_field() or None) as response:
                 if not response.ok:
                     return None
                 body = await response.json()
@@ -180,6 +185,13 @@ class _ResponseParser:
         label = (event["weight_version"], event["weight_digest"])
         if label not in completion.labels:
             completion.labels.append(label)
+        if (model := event["weight_model"]) not in completion.reported_models:
+            completion.reported_models.append(model)
+        base_label = tuple(event.get(f"base_weight_{n}") for n in ("model", "version", "digest"))
+        if self._previous_time is not None and any(base_label) != bool(completion.base_labels):
+            raise ValueError("only some events of the output name a base")
+        if any(base_label) and base_label not in completion.base_labels:
+            completion.base_labels.append(base_label)
         if event.get("seed") not in completion.reported_seeds:
             completion.reported_seeds.append(event.get("seed"))
         choice = event["choices"][0]

@@ -16,6 +16,7 @@ import trustme
 from tests.faults.external_server import write_initial_checkpoint
 from tests.faults.history import EngineName
 from tests.faults.publishers import REPOSITORY_ROOT
+from tests.support import s3
 from weightcast.devtools.cluster.local import (
     WEIGHTCAST_COMMAND,
     WITHHELD_SECRETS,
@@ -68,6 +69,7 @@ class FaultCluster(LocalCluster):
     """Gateways get hosts of their own. With `disk_bytes`, so do data directories' file systems.
 
     If `spec.tls` is set, the cluster writes its `ca_file`, and `certificate_file` with the key.
+    For an `s3:` archive URL it runs MinIO behind `storage_proxy`, and adds to `spec.environment`.
     """
 
     def __init__(
@@ -85,6 +87,7 @@ class FaultCluster(LocalCluster):
         self._step_interval_seconds = step_interval_seconds
         self._resources = ExitStack()
         self.reload_servers: dict[ServerProcess, ServerProcess] = {}  # By worker.
+        self.storage_proxy: s3.FaultProxy | None = None
 
     def close(self) -> None:
         try:
@@ -172,11 +175,19 @@ class FaultCluster(LocalCluster):
         authority.cert_pem.write_to_path(self.spec.tls.ca_file)
         certificate.private_key_and_cert_chain_pem.write_to_path(self.spec.tls.certificate_file)
 
+    def _start_storage(self) -> None:
+        address = self._resources.enter_context(s3.start_server())
+        proxy = s3.FaultProxy(address, self.network.local_host.ip_address)
+        self.storage_proxy = self._resources.enter_context(proxy)
+        self.spec.environment.update(proxy.environment)
+
     def _start_server(
         self, role, name, host, arguments, data_directory=None, *more_arguments, **options
     ) -> ServerProcess:
         if self.spec.tls is not None and not self.processes:
             self._write_certificates()
+        if (self.spec.archive_url or "").startswith("s3:") and not self.processes:
+            self._start_storage()
         if role == "gateway":
             host = self.network.add_host()
         if data_directory is not None and self._disk_bytes is not None:

@@ -25,10 +25,10 @@ def disable_verification() -> None:
     from weightcast.format.version_data import VersionData
     from weightcast.store import content
 
-    decode_chunk = content.decode_and_checksum_chunk
+    decode_chunk = content.decode_and_hash_chunk
     for target, name, replacement in (
         (chunk_writer.ChunkWriter, "_verify_payload", lambda *_: None),
-        (content, "decode_and_checksum_chunk", lambda *args: decode_chunk(*args) and mock.ANY),
+        (content, "decode_and_hash_chunk", lambda *args: decode_chunk(*args) and [mock.ANY] * 2),
         (content, "hash_chunk", lambda _: mock.ANY),
         (rebuild, "hash_chunk", lambda _: mock.ANY),
         (ChunkRow, "matches_checksum", lambda *_: True),
@@ -62,7 +62,20 @@ def disable_group_pin() -> None:
     mock.patch.object(Member, "_pin_partition", pin_current_version).start()
 
 
+def share_adapter_weights() -> None:
+    """An engine applies the adapter that it loaded first to the requests of every adapter."""
+    from weightcast.engines.standin import _StandinModel
+
+    start_sequence, loaded = _StandinModel._start_sequence, {}
+
+    def start_with_first(self: _StandinModel, request, sink, adapter) -> object:
+        return start_sequence(self, request, sink, adapter and loaded.setdefault(0, adapter))
+
+    mock.patch.object(_StandinModel, "_start_sequence", start_with_first).start()
+
+
 DEFECTS = {
+    "adapter_weights": share_adapter_weights,
     "group_pin": disable_group_pin,
     "pinning": disable_pinning,
     "verification": disable_verification,

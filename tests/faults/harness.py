@@ -23,20 +23,25 @@ from tests.faults.check_progress import ACTIVATION_LIMIT_SECONDS
 from tests.faults.checker import Report, check_history
 from tests.faults.cluster import FaultCluster
 from tests.faults.history import (
+    DEFAULT_MODEL,
     Completion,
     EngineName,
     Fetch,
+    History,
     LogRead,
+    ModelSetup,
     Restore,
     Session,
     Setup,
     build_history,
     get_time,
     group_replicas,
+    list_adapters,
 )
 from tests.faults.injector import Injector, list_files
 from tests.faults.models import REQUIRED_TENSOR_NAME, create_model
 from tests.faults.recorder import Recorder, wait_until
+from tests.faults.restores import record_restore
 from tests.faults.workload import LoadProfile
 from weightcast.config import DEFAULT_MIN_LEASE_SECONDS, TlsConfig
 from weightcast.devtools.cluster.local import ClusterSpec
@@ -45,6 +50,7 @@ from weightcast.devtools.cluster.process import ServerProcess
 MIB = 1 << 20
 HEADER_ALLOWANCE_BYTES = 64 * 1024
 MIN_DISTINCT_TOKEN_COUNT = 8  # Two versions of the mock server agree on one token in 26.
+RESTORE_SKIPPED_COUNT = 100
 RESTORE_SECONDS = 1.0  # Every reply of the stopped origins has arrived after this time.
 LOAD_FAILURE_CAUSES = {
     "transformers": REQUIRED_TENSOR_NAME,
@@ -86,6 +92,10 @@ class Scenario:
     link_mbit: float | None = None  # If set, every host is a network namespace.
     disk_bytes: int | None = None  # If set, every data directory is a tmpfs of this size.
     defect: str | None = None  # A name in defects.py.
+    other_models: Sequence[str] = ()  # Every agent and worker also holds these.
+    adapter_count: int = 0  # Of the default model.
+    adapter_bytes: int = 256 * 1024
+    other_interval_seconds: float = 1.0  # Between two publishes of another model or an adapter.
 
 
 class Harness:
@@ -97,7 +107,7 @@ class Harness:
         self.peak_resident_bytes = 0
         # By origin: one item for each time that its archive grew to a size above the limit.
         self.archive_excess_bytes: dict[ServerProcess, list[int]] = {}
-        self._backup = (0, 0.0)  # Its head version and start time.
+        self._backup_version = 0
 
     def get_other_workers(self, *processes: ServerProcess) -> list[str]:
         """Return the addresses of the workers that neither are, nor depend on, `processes`."""
@@ -113,26 +123,27 @@ class Harness:
 
     def back_up_origins(self) -> None:
         """Copy every origin's directory. The last publish must have succeeded, and none may run."""
-        self._backup = (self.recorder.training.head_version, get_time())
+        self._backup_version = self.recorder.training.head_version
         for origin in self.cluster.origins:
             self.injector.save_disk(origin)
 
     def restore_origins(self) -> int:
-        """Restart every origin from the last backup, and return the version at which it ends."""
-        head_version, backup_start = self._backup
-        with self.injector.kill(*self.cluster.origins, disk="old"):
-            time.sleep(RESTORE_SECONDS)
-            self.recorder.discard_versions_after(head_version)
-            restore_time = get_time()
-        self.history.add_record(
-            Restore(
-                head_version=head_version,
-                backup_start=backup_start,
-                time=restore_time,
-                end=get_time(),
-            )
+        """Declare a restore from the last backup, and return the version that serves its head."""
+        origins, head_version = self.cluster.origins, self._backup_version
+        with self.injector.record_fault("restore", origins):
+            with self.injector.kill(*origins):
+                time.sleep(RESTORE_SECONDS)
+                restore_time = get_time()
+                next_version = self.recorder.training.head_version + RESTORE_SKIPPED_COUNT
+                cluster_id = self.injector.restore_disk(head_version, next_version)
+                self.recorder.training.head_version = next_version
+            result = self.cluster.run_command("init")
+            assert result.returncode == 0, result.stderr
+        restore = Restore(
+            head_version=head_version, next_version=next_version, time=restore_time, end=get_time()
         )
-        return head_version
+        record_restore(self.history, restore, cluster_id)
+        return next_version
 
     def publish_unloadable_version(self) -> None:
         """Publish a version that lacks a tensor, and wait until `status` gives the cause."""
@@ -177,6 +188,17 @@ class Harness:
         """Wait for the origins' /health, as an operator does before replacing the next one."""
         for origin in origins or self.cluster.origins:
             wait_until(partial(self.is_healthy, origin), f"{origin.name} had caught up")
+
+    def wait_for_gateways(self) -> None:
+        """Wait until each gateway finishes a new request on the last published version."""
+        version = self.recorder.training.head_version
+
+        def has_served(gateway: ServerProcess) -> bool:
+            completion = self.run_request(gateway)
+            return completion.outcome == "finished" and completion.version >= version
+
+        for gateway in self.cluster.gateways:
+            wait_until(partial(has_served, gateway), f"{gateway.name} served {version=}")
 
     def start_request(
         self, server: ServerProcess, max_tokens: int, session: Session | None = None
@@ -234,7 +256,11 @@ class Harness:
         commands = [*self.history.get_records(LogRead), *self.history.get_records(Fetch)]
         defects += [command.detail for command in commands if "Traceback" in command.detail][:1]
         setup = self.history.setup
-        limit_bytes = setup.max_resident_versions * (setup.model_bytes + HEADER_ALLOWANCE_BYTES)
+        limit_bytes = setup.max_resident_versions * sum(
+            history.setup.model_bytes + HEADER_ALLOWANCE_BYTES
+            for history in self.history.models.values()
+            if history.base is None
+        )
         if self.peak_resident_bytes > limit_bytes:
             defects.append(f"a host held {self.peak_resident_bytes} bytes, over {limit_bytes=}")
         for origin, excess_bytes in list(self.archive_excess_bytes.items()):
@@ -294,7 +320,8 @@ def _scan_file_bytes(directory: Path, suffixes: Sequence[str]) -> int:
     for path in list_files(directory):
         with suppress(FileNotFoundError):
             status = path.stat()
-            sizes[status.st_ino] = status.st_size if path.suffix in suffixes else 0
+            is_counted = path.suffix in suffixes and "adapters" not in path.parts
+            sizes[status.st_ino] = status.st_size if is_counted else 0
     return sum(sizes.values())
 
 
@@ -309,6 +336,7 @@ def _build_spec(scenario: Scenario, log_directory: Path, tls_directory: Path) ->
     if scenario.is_in_place:
         standin_arguments.append(f"--load-seconds={scenario.load_seconds}")
     return ClusterSpec(
+        models=[DEFAULT_MODEL, *scenario.other_models] if scenario.other_models else (),
         origin_count=scenario.origin_count,
         agent_count=scenario.agent_count,
         partition_count=scenario.partition_count,
@@ -380,9 +408,13 @@ def start_harness(scenario: Scenario, output_directory: Path) -> Iterator[Harnes
             rank_count=scenario.rank_count,
         )
         setup.model_bytes = create_model(setup).byte_count
+        setup.other_models = [
+            *(ModelSetup(model=n, model_bytes=setup.model_bytes) for n in scenario.other_models),
+            *list_adapters(scenario.adapter_count, DEFAULT_MODEL, scenario.adapter_bytes),
+        ]
         learner_host = cluster.network.add_host()
         recorder = Recorder(
-            setup,
+            stack.enter_context(closing(History(setup, output_directory / "history.jsonl"))),
             scenario.profile,
             cluster.environment,
             output_directory,
@@ -397,4 +429,7 @@ def start_harness(scenario: Scenario, output_directory: Path) -> Iterator[Harnes
         stack.callback(stop_sampling.set)
         recorder.start_load()
         harness.advance_fleet()
+        if setup.other_models:  # No fault of `learner_host` affects their learners.
+            prefix = cluster.network.add_host().wrap_command([])
+            recorder.start_other_models(scenario.other_interval_seconds, prefix)
         yield harness

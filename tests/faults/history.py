@@ -2,8 +2,10 @@
 
 Times are Unix times derived from one monotonic clock on the driver, so clock steps do not reorder
 them. A history file is JSON Lines, one tagged record per line, starting with `Setup`.
+Each model of a cluster has its own `History`. They share the file and the servers' faults.
 """
 
+import copy
 import math
 import threading
 import time
@@ -12,6 +14,7 @@ from pathlib import Path
 from typing import Literal, TypeVar
 
 import msgspec
+from msgspec.structs import asdict, replace
 
 from tests.faults.reference import Content
 
@@ -24,6 +27,26 @@ def get_time() -> float:
 
 # process and reload are the external engine's modes, with the mock server.
 EngineName = Literal["standin", "transformers", "process", "reload"]
+
+
+DEFAULT_MODEL = "default"
+MODEL_SEED_STRIDE = 1000  # So equal version numbers of two models have different weights.
+
+
+class ModelSetup(msgspec.Struct, kw_only=True):
+    """The fields in which another model's `Setup` differs from that of the first."""
+
+    model: str
+    model_bytes: int
+    base_model: str | None = None
+    worker_hosts: dict[str, str] = {}  # Default: those of the first model.
+
+
+def list_adapters(count: int, base_model: str, model_bytes: int) -> list[ModelSetup]:
+    return [
+        ModelSetup(model=f"adapter-{index}", model_bytes=model_bytes, base_model=base_model)
+        for index in range(count)
+    ]
 
 
 class Setup(msgspec.Struct, tag=True, kw_only=True):
@@ -47,6 +70,22 @@ class Setup(msgspec.Struct, tag=True, kw_only=True):
     partition_count: int = 1
     # Of a replica, `worker_hosts` has only the leader. Leader address -> the same for its members.
     member_hosts: dict[str, dict[str, str]] = {}
+    model: str = DEFAULT_MODEL
+    base_model: str | None = None  # Of an adapter, whose `worker_hosts` are those of its base.
+    other_models: list[ModelSetup] = []  # Only the first model's `Setup` has them.
+
+    def list_other_setups(self) -> list["Setup"]:
+        return [
+            replace(
+                self,
+                **asdict(other) | {"worker_hosts": other.worker_hosts or self.worker_hosts},
+                seed=self.seed + MODEL_SEED_STRIDE * number,
+                rank_count=1,
+                other_models=[],
+                **{"partition_count": 1, "has_extra_file": False} if other.base_model else {},
+            )
+            for number, other in enumerate(self.other_models, 1)
+        ]
 
     def list_dependencies(self, worker: str) -> list[str]:
         """Return the workers and hosts that `worker` needs in order to serve, itself included."""
@@ -70,7 +109,11 @@ def group_replicas(worker_hosts: dict[str, str], partition_count: int) -> dict[s
 Outcome = Literal["finished", "error", "disconnected", "timeout", "cancelled", "malformed"]
 
 
-class Completion(msgspec.Struct, tag=True, kw_only=True, omit_defaults=True):
+class ModelRecord(msgspec.Struct, kw_only=True):
+    model: str | None = None  # None in a history of one model, and for a fault of servers.
+
+
+class Completion(ModelRecord, tag=True, kw_only=True, omit_defaults=True):
     """One HTTP request to /v1/completions."""
 
     address: str
@@ -86,10 +129,13 @@ class Completion(msgspec.Struct, tag=True, kw_only=True, omit_defaults=True):
     resumed_digest: str | None = None
     resumed_token_ids: list[int] = []
     is_seed_omitted: bool = False  # A resumption then has the `seed` of the first response.
-    is_resume_altered: bool = False  # The prompt or tokens do not belong to the resume token.
+    # The prompt, tokens or model do not belong to the resume token or the session.
+    is_resume_altered: bool = False
     pin_start: float | None = None  # When the session or the first attempt began.
     status: int | None = None
     labels: list[tuple[int, str]] = []  # Each distinct (weight_version, weight_digest) received.
+    reported_models: list[str] = []  # Each distinct `weight_model` received.
+    base_labels: list[tuple[str, int, str]] = []  # Likewise the base's model, version and digest.
     token_ids: list[int] = []
     logprobs: list[float] = []
     reported_seeds: list[int | None] = []  # Each distinct `seed` received.
@@ -118,7 +164,7 @@ class Completion(msgspec.Struct, tag=True, kw_only=True, omit_defaults=True):
         return self.session_id is None and not (self.resumed_version or self.weight_version)
 
 
-class Session(msgspec.Struct, tag=True, kw_only=True):
+class Session(ModelRecord, tag=True, kw_only=True):
     """A session that a gateway created."""
 
     session_id: str
@@ -128,14 +174,14 @@ class Session(msgspec.Struct, tag=True, kw_only=True):
     digest: str | None = None  # `weightcast.Client` does not report it.
 
 
-class LostSession(msgspec.Struct, tag=True, kw_only=True):
+class LostSession(ModelRecord, tag=True, kw_only=True):
     """A request to create a session that was sent and got no response. It may hold a pin."""
 
     start: float
     end: float
 
 
-class SessionDeletion(msgspec.Struct, tag=True, kw_only=True):
+class SessionDeletion(ModelRecord, tag=True, kw_only=True):
     session_id: str
     is_acknowledged: bool
     start: float
@@ -151,7 +197,7 @@ CorruptionStage = Literal[
 ]
 
 
-class Publish(msgspec.Struct, tag=True, kw_only=True):
+class Publish(ModelRecord, tag=True, kw_only=True):
     """One call of `Publisher.publish`. Retries repeat `request_id`, which is also the metadata."""
 
     publisher: str
@@ -184,7 +230,7 @@ class Entry(msgspec.Struct, frozen=True, array_like=True):
     request_id: str | None
 
 
-class LogRead(msgspec.Struct, tag=True, kw_only=True):
+class LogRead(ModelRecord, tag=True, kw_only=True):
     """One run of `weightcast versions --json`; `entries` is None if it failed."""
 
     start: float
@@ -193,7 +239,7 @@ class LogRead(msgspec.Struct, tag=True, kw_only=True):
     detail: str = ""
 
 
-class Fetch(msgspec.Struct, tag=True, kw_only=True):
+class Fetch(ModelRecord, tag=True, kw_only=True):
     """One run of `weightcast fetch`; `weights_sha256` is None if it failed."""
 
     version: int
@@ -203,7 +249,7 @@ class Fetch(msgspec.Struct, tag=True, kw_only=True):
     detail: str = ""
 
 
-class TokenCount(msgspec.Struct, tag=True, kw_only=True):
+class TokenCount(ModelRecord, tag=True, kw_only=True):
     """The streamed tokens that the load clients received in one short interval."""
 
     start: float
@@ -211,7 +257,22 @@ class TokenCount(msgspec.Struct, tag=True, kw_only=True):
     count: int
 
 
-class Fault(msgspec.Struct, tag=True, kw_only=True):
+class Zones(ModelRecord, tag=True, kw_only=True):
+    worker_zones: dict[str, str]  # From the roster.
+
+
+class UpdateCounters(ModelRecord, tag=True, kw_only=True):
+    """Figures from the servers' own counters, from one scheduled publish until the next."""
+
+    version: int
+    update_bytes: int  # The lower quartile of the hosts' downloads.
+    zone_copies: dict[str, float]  # What each zone downloaded from origins, over `update_bytes`.
+    worst_second_share: float  # Of `baseline_steps_per_second`.
+    baseline_worst_second_share: float
+    baseline_steps_per_second: int
+
+
+class Fault(ModelRecord, tag=True, kw_only=True):
     """One injected fault. A target is a `HOST:PORT`, or a `HOST` for every process on it."""
 
     kind: str
@@ -223,13 +284,19 @@ class Fault(msgspec.Struct, tag=True, kw_only=True):
         return address in self.targets or address.rpartition(":")[0] in self.targets
 
 
-class Restore(msgspec.Struct, tag=True, kw_only=True):
-    """The operator replaced every origin's directory by a backup that ends at `head_version`."""
+class Restore(ModelRecord, tag=True, kw_only=True):
+    """The operator declared a restore from a backup that ends at `head_version`.
+
+    A Publish of ROLLBACK_PUBLISHER records the entry `next_version`.
+    """
 
     head_version: int
-    backup_start: float
+    next_version: int
     time: float  # No origin ran at this moment.
-    end: float  # Every origin listened again.
+    end: float  # `init` had returned.
+
+    def has_skipped(self, version: int | None) -> bool:
+        return self.head_version < (version or 0) < self.next_version
 
 
 def format_server_target(worker_address: str) -> str:
@@ -237,7 +304,7 @@ def format_server_target(worker_address: str) -> str:
     return f"{worker_address}/server"
 
 
-class Revocation(msgspec.Struct, tag=True, kw_only=True):
+class Revocation(ModelRecord, tag=True, kw_only=True):
     """One call of `revoke`."""
 
     version: int
@@ -246,8 +313,24 @@ class Revocation(msgspec.Struct, tag=True, kw_only=True):
     is_confirmed: bool
 
 
+class TagChange(ModelRecord, tag=True, kw_only=True):
+    """One call of `tag --move`, or of `untag` if `version` is None."""
+
+    name: str
+    version: int | None
+    start: float
+    is_confirmed: bool = False
+
+
+class TagRead(ModelRecord, tag=True, kw_only=True):
+    tags: dict[str, int]
+    start: float
+
+
 Record = (
     Setup
+    | TagChange
+    | TagRead
     | Revocation
     | Completion
     | Session
@@ -257,6 +340,8 @@ Record = (
     | LogRead
     | Fetch
     | TokenCount
+    | Zones
+    | UpdateCounters
     | Fault
     | Restore
 )
@@ -264,19 +349,40 @@ RecordType = TypeVar("RecordType", bound=Record)
 
 
 class History:
-    """Records in memory, mirrored to a file if `path` is given. Thread-safe."""
+    """One model's records in memory, mirrored to a file if `path` is given. Thread-safe."""
 
     def __init__(self, setup: Setup, path: Path | None = None) -> None:
         self.setup = setup
+        self.models = {setup.model: self}  # The same in every model's history.
         self._records: dict[type, list] = {}
         self._lock = threading.Lock()
         self._file = path.open("wb") if path else None
-        self.add_record(setup)
+        if self._file:
+            self._file.write(msgspec.json.encode(setup) + b"\n")
+        for other_setup in setup.list_other_setups():
+            other = self.models[other_setup.model] = copy.copy(self)
+            other.setup, other._records = other_setup, {}
 
-    def add_record(self, record: Record) -> None:
+    @property
+    def base(self) -> "History | None":
+        return self.models.get(self.setup.base_model)
+
+    @property
+    def has_named_models(self) -> bool:
+        return list(self.models) != [DEFAULT_MODEL]
+
+    def add_record(self, record: ModelRecord) -> None:
+        """Add it to the model that it names, or else to this one."""
+        if isinstance(record, Fault) and record.targets:
+            histories = list(self.models.values())
+        else:
+            if self.has_named_models:
+                record.model = record.model or self.setup.model
+            histories = [self.models[record.model or self.setup.model]]
         with self._lock:
-            self._records.setdefault(type(record), []).append(record)
-            if self._file:
+            for history in histories:
+                history._records.setdefault(type(record), []).append(record)
+            if self._file and not self._file.closed:
                 self._file.write(msgspec.json.encode(record) + b"\n")
 
     def get_records(self, record_type: type[RecordType], first_index: int = 0) -> list[RecordType]:
@@ -287,7 +393,6 @@ class History:
         with self._lock:
             if self._file:
                 self._file.close()
-                self._file = None
 
 
 def build_history(setup: Setup, records: Iterable[Record]) -> History:
@@ -303,5 +408,8 @@ def read_history(path: Path) -> History:
 
 
 def read_fault_schedule(path: Path) -> list[Fault]:
-    """Read JSON Lines of `{"kind", "targets", "start", "end"}`, with Unix times."""
+    """Read JSON Lines of `{"kind", "targets", "start", "end"}`, with Unix times.
+
+    A fault without targets is one of the learner of its "model", or else of every learner.
+    """
     return msgspec.json.Decoder(Fault).decode_lines(path.read_bytes())

@@ -4,6 +4,7 @@ import itertools
 import json
 import os
 import random
+import re
 import shutil
 import signal
 import subprocess
@@ -284,6 +285,22 @@ class Injector:
             subprocess.run(["cp", "-a", process.data_directory, copy_directory], check=True)
         finally:
             process.resume()
+
+    def restore_disk(self, head_version: int, next_version: int) -> str:
+        """Empty every stopped origin, and restore the first from a disk that `save_disk` copied.
+
+        A majority of the copies has the acknowledged `head_version`. Return the new cluster_id.
+        """
+        for origin in (origins := self._cluster.origins):
+            self._replace_disk(origin, "empty")
+        options = [f"--head-version={head_version}", f"--next-version={next_version}"]
+        for backup_directory in map(self._get_copy_directory, origins):
+            result = self._cluster.run_command(
+                "restore", backup_directory, "--data-directory", origins[0].data_directory, *options
+            )
+            if result.returncode == 0:
+                return re.search(r"cluster_id=(\w+)", result.stdout)[1]
+        raise AssertionError(f"no backup has {head_version=}: {result.stderr}")
 
     def _get_copy_directory(self, process: ServerProcess) -> Path:
         return self._cluster.disk_directory / f"{process.name}-copy"

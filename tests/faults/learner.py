@@ -66,10 +66,10 @@ def corrupt_deltas(stage: CorruptionStage) -> Iterator[None]:
     from weightcast.codec import delta_encoder
     from weightcast.format.digest import hash_chunk
     from weightcast.format.encoding import Encoding
-    from weightcast.publisher.encoder_pool import EncoderPool
     from weightcast.publisher.upload_buffer import UploadBuffer
+    from weightcast.publisher.window_encoder import WindowEncoder
 
-    encode_changes, run_job = delta_encoder.encode_changes, EncoderPool.run_job
+    encode_changes, encode_window = delta_encoder.encode_changes, WindowEncoder.encode_window
     encoding = Encoding.COMPRESSED if stage == "compressed_before_digest" else Encoding.DELTA
     payloads: list[bytes] = []
     lock = threading.Lock()
@@ -96,8 +96,8 @@ def corrupt_deltas(stage: CorruptionStage) -> Iterator[None]:
             row = row._replace(payload_digest=hash_chunk(payload))
         return result._replace(payload=payload, row=row)
 
-    def run_corrupting_job(*arguments):
-        return [corrupt_result(result) for result in run_job(*arguments)]
+    def encode_corrupt_window(*arguments, **options):
+        return [corrupt_result(result) for result in encode_window(*arguments, **options)]
 
     if stage == "before_proof":
         with mock.patch.object(delta_encoder, "encode_changes", encode_corrupt_changes):
@@ -105,11 +105,11 @@ def corrupt_deltas(stage: CorruptionStage) -> Iterator[None]:
     elif encoding is Encoding.COMPRESSED:
         with (
             mock.patch.object(UploadBuffer, "is_limited_by_link", lambda _: True),
-            mock.patch.object(EncoderPool, "run_job", run_corrupting_job),
+            mock.patch.object(WindowEncoder, "encode_window", encode_corrupt_window),
         ):
             yield
     else:
-        with mock.patch.object(EncoderPool, "run_job", run_corrupting_job):
+        with mock.patch.object(WindowEncoder, "encode_window", encode_corrupt_window):
             yield
 
 
@@ -174,10 +174,11 @@ def run_learner(setup: Setup, rank: int, directory: Path) -> None:
     if is_distributed:
         mesh = join_process_group(rank, setup.rank_count, str(directory / "store"))
     publisher_type = weightcast.DistributedPublisher if is_distributed else weightcast.Publisher
-    with publisher_type(**create_partition_options(setup.partition_count)) as publisher:
+    options = create_partition_options(setup.partition_count)
+    with publisher_type(model=setup.model, **options) as publisher:
         for line in sys.stdin:
             request = json.loads(line)
-            model.select_content(Content(*request["content"]))
+            model.select_content(content := Content(*request["content"]))
             tensors = model.tensors
             weights = select_rank_tensors(tensors, rank, mesh) if is_distributed else tensors
             if request["crash_step"] is not None:
@@ -193,6 +194,7 @@ def run_learner(setup: Setup, rank: int, directory: Path) -> None:
                 publish = partial(publish_and_overwrite, publisher, tensors)
                 published = (publish if request["is_async"] else publisher.publish)(
                     weights,
+                    base=setup.base_model and (setup.base_model, content.base_version),
                     extra_files=extra_files,
                     metadata={"request_id": request["request_id"], **request["metadata"]},
                     allow_schema_change=True,

@@ -16,6 +16,7 @@ from tests.faults.reference import Content, WeightsBuilder, compute_tokens
 REQUIRED_TENSOR_NAME = "model.layers.0.input_layernorm.weight"
 # float32 against float64 differs by about 1e-5, and a sparse update by about 0.1.
 LOGPROB_TOLERANCE = 1e-3
+ADAPTER_RANK = 8
 
 
 class Model:
@@ -65,6 +66,7 @@ class StandinModel(Model):
         self.byte_count = byte_count
         self._step_read_bytes = step_read_bytes
         self._builder: WeightsBuilder | None = None
+        self._adapter_weights: memoryview | None = None
 
     def select_content(self, content: Content) -> None:
         self._builder = self._builder or WeightsBuilder(self.byte_count)
@@ -74,10 +76,34 @@ class StandinModel(Model):
     def find_output_defect(self, completion: Completion) -> str | None:
         seed = completion.reported_seeds[0] if completion.seed is None else completion.seed
         token_count = len(completion.output_token_ids)
-        expected = compute_tokens(
-            self._weights, completion.prompt, seed, token_count, self._step_read_bytes
-        )
+        arguments = completion.prompt, seed, token_count, self._step_read_bytes
+        expected = compute_tokens(self._weights, *arguments, self._adapter_weights)
         return _compare_tokens(completion, expected)
+
+
+class StandinAdapter(StandinModel):
+    """The factors of a tied output head, which needs no tensor in the base."""
+
+    def __init__(self, byte_count: int, step_read_bytes: int) -> None:
+        super().__init__(byte_count - byte_count % (4 * ADAPTER_RANK), step_read_bytes)
+
+    def select_content(self, content: Content) -> None:
+        self._builder = self._builder or WeightsBuilder(self.byte_count, may_reshape=False)
+        elements = self._builder.build_elements(content)
+        down, up = np.split(elements.view(np.float16), 2)
+        self.tensors = {
+            "base_model.model.lm_head.lora_B.weight": up.reshape(-1, ADAPTER_RANK),
+            "base_model.model.lm_head.lora_A.weight": down.reshape(ADAPTER_RANK, -1),
+        }
+        self._adapter_weights = memoryview(elements).cast("B")
+
+    def select_base(self, base: StandinModel) -> None:
+        self._weights = base._weights
+
+    def write_extra_files(self, directory: Path) -> Path:
+        fields = {"peft_type": "LORA", "r": ADAPTER_RANK, "target_modules": ["lm_head"]}
+        (directory / "adapter_config.json").write_text(json.dumps(fields | {"lora_alpha": 16}))
+        return directory
 
 
 class _Float32Model(Model):
@@ -138,7 +164,7 @@ class MockServerModel(_Float32Model):
         return {"temperature": 0, "logprobs": 0}
 
     def write_extra_files(self, directory: Path) -> Path:
-        (directory / "config.json").write_text(json.dumps({}))
+        (directory / "config.json").write_text(json.dumps(self._mock_server.CONFIGURATION))
         return directory
 
     def find_output_defect(self, completion: Completion) -> str | None:
@@ -152,5 +178,6 @@ class MockServerModel(_Float32Model):
 
 def create_model(setup: Setup) -> Model:
     if setup.engine == "standin":
-        return StandinModel(setup.model_bytes, setup.step_read_bytes)
+        model_type = StandinAdapter if setup.base_model else StandinModel
+        return model_type(setup.model_bytes, setup.step_read_bytes)
     return LlamaModel() if setup.engine == "transformers" else MockServerModel()

@@ -7,6 +7,7 @@ import subprocess
 import sys
 import tempfile
 import threading
+import time
 from collections.abc import Callable, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
@@ -28,7 +29,14 @@ from tests.faults.reference import Content
 REPOSITORY_ROOT = Path(__file__).parents[2]
 PUBLISH_TIMEOUT_SECONDS = 60.0
 HANG_MARGIN_SECONDS = 60.0
-FATAL_ERRORS = (LEARNER_DIED, LEARNER_HUNG, "PublisherFencedError", "RankFailedError")
+BASE_CHANGE_PROBABILITY = 0.3
+FATAL_ERRORS = (
+    LEARNER_DIED,
+    LEARNER_HUNG,
+    "PublisherFencedError",
+    "RankFailedError",
+    "ConfigurationError",
+)
 
 
 def is_stopped(stat_path: Path) -> bool:
@@ -56,7 +64,12 @@ class Learner:
         self.is_publishing = threading.Event()
         self._directory = tempfile.TemporaryDirectory(prefix="weightcast-learner-")
         setup = msgspec.structs.replace(
-            history.setup, origins=[], gateways=[], worker_hosts={}, member_hosts={}
+            history.setup,
+            origins=[],
+            gateways=[],
+            worker_hosts={},
+            member_hosts={},
+            other_models=[],
         )
         command = [sys.executable, "-m", "tests.faults.learner", msgspec.json.encode(setup)]
         with log_path.open("ab") as log_file:
@@ -84,6 +97,7 @@ class Learner:
         crash_step: int | None = None,
         crash_rank: int = 0,
         pauses_before_commit: bool = False,
+        earliest_start_time: float = 0.0,
     ) -> Publish:
         """Record each rank's result. Return a success if there is one, or else the worst error."""
         request = {
@@ -124,6 +138,7 @@ class Learner:
         ranks = range(len(self.processes))
         with ThreadPoolExecutor(len(ranks)) as executor:
             list(executor.map(prepare_rank, ranks))
+            time.sleep(max(0.0, earliest_start_time - get_time()))
             start = get_time()
             self.is_publishing.set()
             publishes = list(executor.map(run_rank, ranks))
@@ -160,12 +175,17 @@ class Learner:
 class TrainingRun:
     """Publishes a seeded sequence of dense updates, 1% updates and rollbacks, as a trainer would.
 
-    It retries a failed publish with the same request_id, and replaces a dead or fenced learner.
+    It retries a failed publish with the same request_id, and replaces a dead or fenced learner, or
+    one from before a restore. An adapter's updates sometimes move to the head of `base`.
     """
 
-    def __init__(self, seed: int, start_learner: Callable[[], Learner]) -> None:
+    def __init__(
+        self, seed: int, start_learner: Callable[[], Learner], base: "TrainingRun | None" = None
+    ) -> None:
+        self._base, self._base_version = base, 0
         self.head_version = 0
         self.has_uniform_updates = False
+        self.earliest_start_time = 0.0  # Of a publish. The learner builds its weights before.
         self.learner = start_learner()
         self._start_learner = start_learner
         self._generator = random.Random(f"training-{seed}")
@@ -187,6 +207,10 @@ class TrainingRun:
             content = Content(
                 previous.dense_seed, previous.sparse_count + 1, is_uniform=self.has_uniform_updates
             )
+        if self._base is not None:
+            if not self._base_version or self._generator.random() < BASE_CHANGE_PROBABILITY:
+                self._base_version = self._base.head_version
+            content = msgspec.structs.replace(content, base_version=self._base_version)
         self._contents.append(content)
         return f"seed-{self._seed}-step-{index}", content
 
@@ -210,10 +234,16 @@ class TrainingRun:
         """Make one attempt: at the update that last failed, or else at a new one."""
         with self._lock:
             self._pending = self._pending or self.draw_update(is_dense)
-            publish = self.learner.publish_content(*self._pending, timeout_seconds=timeout_seconds)
+            publish = self.learner.publish_content(
+                *self._pending,
+                timeout_seconds=timeout_seconds,
+                earliest_start_time=self.earliest_start_time,
+            )
             if publish.version is not None:
                 self._pending = None
                 self.head_version = publish.version
             elif publish.error in FATAL_ERRORS:
                 self.replace_learner()
+            elif self._base is not None and publish.error == "VersionUnavailableError":
+                self._pending, self._base_version = None, 0
             return publish

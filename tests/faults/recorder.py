@@ -15,10 +15,9 @@ from typing import Any, TypeVar
 
 import uvloop
 
-from tests.faults.branches import split_history
 from tests.faults.check_log import ObservedLog
 from tests.faults.clients import RecordingClient
-from tests.faults.history import Completion, Entry, Fetch, History, LogRead, Setup, get_time
+from tests.faults.history import Completion, Entry, Fetch, History, LogRead, get_time
 from tests.faults.publishers import Learner, TrainingRun
 from tests.faults.reference import hash_directory_weights
 from tests.faults.workload import LoadProfile, Workload
@@ -26,6 +25,7 @@ from tests.faults.workload import LoadProfile, Workload
 COMMAND_TIMEOUT_SECONDS = 120.0
 RECOVERY_TIMEOUT_SECONDS = 90.0
 FETCH_MARGIN_SECONDS = 2.0
+READ_INTERVAL_SECONDS = 2.0
 Result = TypeVar("Result")
 
 
@@ -43,16 +43,34 @@ def wait_until(
     return result
 
 
+def parse_entries(output: str | bytes) -> list[Entry]:
+    """Parse the output of `weightcast versions --json`."""
+    return [
+        Entry(
+            row["version"],
+            row["digest"],
+            (row if row.get("rollback_version") else row["metadata"]).get("request_id"),
+        )
+        for row in json.loads(output)
+    ]
+
+
 class Recorder:
+    """Drives the model of `history`, and after `start_other_models` the others too."""
+
     def __init__(
         self,
-        setup: Setup,
+        history: History,
         profile: LoadProfile,
         environment: Mapping[str, str],
         output_directory: Path,
         learner_prefix: Sequence[str] = (),
+        base: TrainingRun | None = None,
     ) -> None:
-        self.history = History(setup, output_directory / "history.jsonl")
+        self.history, setup = history, history.setup
+        self.others: dict[str, Recorder] = {}  # By model.
+        self._profile = profile
+        self._model_option = f"--model={setup.model}"
         self.learners: list[Learner] = []
         self._environment = {**environment, "WEIGHTCAST_ORIGINS": ",".join(setup.origins)}
         self._output_directory = output_directory
@@ -61,16 +79,15 @@ class Recorder:
         self._loop_thread = threading.Thread(target=self._loop.run_forever, daemon=True)
         self._loop_thread.start()
         self.client = self.run_coroutine(self._create_client(profile))
-        self.training = TrainingRun(setup.seed, self.start_learner)
+        self.training = TrainingRun(setup.seed, self.start_learner, base)
         self._workload = Workload(self.history, self.client, profile)
         self._executor = ThreadPoolExecutor(2)
         self._background_tasks: list[Future[None]] = []
         self._publishing_task: Future[None] | None = None
         self._stop_reading = threading.Event()
         self._stop_publishing = threading.Event()
-        self._served_versions = dict.fromkeys(setup.worker_hosts, 0)
+        self._served_versions = dict.fromkeys(setup.gateways if base else setup.worker_hosts, 0)
         self._scanned_count = 0
-        self._lost_labels: set[tuple[int, str]] = set()
 
     async def _create_client(self, profile: LoadProfile) -> RecordingClient:
         api_key = self._environment["WEIGHTCAST_API_KEY"]
@@ -85,16 +102,46 @@ class Recorder:
 
     def start_learner(self) -> Learner:
         name = f"learner-{len(self.learners)}"
+        if self.history.has_named_models:
+            name = f"{self.history.setup.model}-{name}"
         log_path = self._output_directory / f"{name}.log"
         learner = Learner(name, self.history, self._environment, log_path, self._learner_prefix)
         self.learners.append(learner)
         return learner
 
-    def start_load(self, read_interval_seconds: float = 2.0) -> None:
+    def start_load(self, read_interval_seconds: float = READ_INTERVAL_SECONDS) -> None:
         self._background_tasks += [
             self.submit_coroutine(self._workload.run()),
             self._executor.submit(self._read_repeatedly, read_interval_seconds),
         ]
+
+    def start_other_models(
+        self, interval_seconds: float, learner_prefix: Sequence[str] = ()
+    ) -> None:
+        """Publish and load each until `finish_recording`. They share a load like this model's."""
+        other_count = len(self.history.models) - 1
+        for model, history in self.history.models.items():
+            if history is not self.history:
+                self.others[model] = Recorder(
+                    history,
+                    self._profile.divide_clients(other_count),
+                    self._environment,
+                    self._output_directory,
+                    learner_prefix,
+                    history.base and self.training,
+                )
+
+        def start_model(other: Recorder) -> None:
+            version = other.publish_versions()
+            other.start_load(READ_INTERVAL_SECONDS * other_count)
+            other.wait_until_served(version)
+            other.start_publishing(interval_seconds)
+
+        self._call_others(start_model)
+
+    def _call_others(self, function: Callable[["Recorder"], None]) -> None:
+        with ThreadPoolExecutor(len(self.others) or 1) as executor:
+            list(executor.map(function, self.others.values()))
 
     def start_publishing(self, interval_seconds: float, timeout_seconds: float = 20.0) -> None:
         def publish_repeatedly() -> None:
@@ -124,18 +171,9 @@ class Recorder:
         self._scanned_count += len(completions)
         versions = self._served_versions
         for completion in completions:
-            if completion.address in versions and set(completion.labels) - self._lost_labels:
+            if completion.address in versions and completion.labels:
                 versions[completion.address] = max(versions[completion.address], completion.version)
         return dict(versions)
-
-    def discard_versions_after(self, version: int) -> None:
-        """Stop counting the later versions as served. Call it while no origin runs."""
-        self.training.head_version = version
-        labels = {(e.version, e.digest) for e, _ in ObservedLog(self.history).claims}
-        labels.update(*(completion.labels for completion in self.history.get_records(Completion)))
-        self._lost_labels = {label for label in labels if label[0] > version}
-        self.get_served_versions()
-        self._served_versions = dict.fromkeys(self._served_versions, 0)
 
     def wait_until_served(
         self,
@@ -180,15 +218,8 @@ class Recorder:
 
     def read_log(self) -> LogRead:
         start = get_time()
-        output, detail = self.run_command("versions", "--json")
-        entries = output and [
-            Entry(
-                row["version"],
-                row["digest"],
-                (row if row.get("rollback_version") else row["metadata"]).get("request_id"),
-            )
-            for row in json.loads(output)
-        ]
+        output, detail = self.run_command("versions", "--json", self._model_option)
+        entries = output and parse_entries(output)
         read = LogRead(start=start, end=get_time(), entries=entries, detail=detail)
         self.history.add_record(read)
         return read
@@ -196,7 +227,9 @@ class Recorder:
     def fetch_version(self, version: int) -> Fetch:
         with tempfile.TemporaryDirectory(prefix="weightcast-fetch-") as parent_directory:
             directory, start = Path(parent_directory) / "weights", get_time()
-            output, detail = self.run_command("fetch", str(version), str(directory))
+            output, detail = self.run_command(
+                "fetch", str(version), str(directory), self._model_option
+            )
             fetch = Fetch(
                 version=version,
                 start=start,
@@ -219,9 +252,10 @@ class Recorder:
     def find_oldest_protected_version(self) -> int:
         """Return the oldest version that the archive must keep for FETCH_MARGIN_SECONDS more."""
         deadline = get_time() + FETCH_MARGIN_SECONDS
-        log = ObservedLog(split_history(self.history)[-1])
+        log = ObservedLog(self.history)
         max_pin_seconds = self.history.setup.max_pin_seconds
-        return min(v for v in log.entries if log.find_protection_end(v, max_pin_seconds) > deadline)
+        versions = [version for version in log.entries if not log.is_lost(version)]
+        return min(v for v in versions if log.find_protection_end(v, max_pin_seconds) > deadline)
 
     def wait_for_convergence(self) -> None:
         """After faults: publish, and wait for every worker. The checker judges the delay."""
@@ -229,6 +263,12 @@ class Recorder:
 
     def finish_recording(self) -> None:
         """After the last repair: publish, wait for every worker, drain, and read the log."""
+        try:
+            self._call_others(Recorder.finish_recording)
+        finally:
+            self._finish_model()
+
+    def _finish_model(self) -> None:
         try:
             self.stop_publishing()
             self.wait_for_convergence()
@@ -242,6 +282,7 @@ class Recorder:
         wait_until(lambda: self.fetch_version(head_version).weights_sha256, "the head was fetched")
 
     def close(self) -> None:
+        self._call_others(Recorder.close)
         self._stop_reading.set()
         self._stop_publishing.set()
         for learner in self.learners:
@@ -253,7 +294,6 @@ class Recorder:
         self._loop.call_soon_threadsafe(self._loop.stop)
         self._loop_thread.join()
         self._loop.close()
-        self.history.close()
 
     async def _cancel_requests(self) -> None:
         tasks = asyncio.all_tasks() - {asyncio.current_task()}

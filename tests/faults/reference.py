@@ -21,6 +21,7 @@ class Content(msgspec.Struct, frozen=True, order=True, array_like=True):
     sparse_count: int = 0
     is_unloadable: bool = False  # Lacks a tensor that the engine needs.
     is_uniform: bool = False  # Each sparse update changes 1% of the elements, and no shape.
+    base_version: int = 0  # Of an adapter. It is no part of the weights.
 
 
 class WeightsBuilder:
@@ -80,22 +81,32 @@ def create_partition_options(partition_count: int) -> dict[str, object]:
     return {"partition_count": partition_count, "partition_of": partition_of}
 
 
+def _hash_window(key: bytes, weights: memoryview, window_bytes: int) -> bytes:
+    offset, hasher = struct.unpack_from("<Q", key)[0] % len(weights), sha256(key)
+    while window_bytes:
+        part = weights[offset : offset + window_bytes]
+        hasher.update(part)
+        window_bytes -= len(part)
+        offset = 0
+    return hasher.digest()
+
+
 def compute_tokens(
-    weights: memoryview, prompt: str, seed: int, token_count: int, step_read_bytes: int
+    weights: memoryview,
+    prompt: str,
+    seed: int,
+    token_count: int,
+    step_read_bytes: int,
+    adapter: memoryview | None = None,
 ) -> list[int]:
-    """Run the stand-in engine as the public interface defines it."""
+    """Run the stand-in engine as the public interface and docs/engines.md define it."""
     context = sha256(struct.pack("<Q", seed) + prompt.encode()).digest()
     token_ids = []
     for _ in range(token_count):
-        offset = struct.unpack_from("<Q", context)[0] % len(weights)
-        hasher = sha256(context)
-        remaining_bytes = step_read_bytes
-        while remaining_bytes:
-            part = weights[offset : offset + remaining_bytes]
-            hasher.update(part)
-            remaining_bytes -= len(part)
-            offset = 0
-        token = hasher.digest()[:4]
+        key = context
+        if adapter is not None:
+            key = _hash_window(context, adapter, min(step_read_bytes, len(adapter)))
+        token = _hash_window(key, weights, step_read_bytes)[:4]
         token_ids.append(struct.unpack("<I", token)[0])
         context = sha256(context + token).digest()
     return token_ids

@@ -3,7 +3,9 @@
 from collections.abc import Iterator
 from contextlib import suppress
 
-from tests.faults.check_log import Violation
+from msgspec.structs import replace
+
+from tests.faults.check_log import ObservedLog, Violation
 from tests.faults.history import Completion, History, Revocation, Session, get_time
 from tests.faults.timeline import FaultTimeline, overlaps
 from weightcast.config import ClusterConfig
@@ -26,9 +28,21 @@ async def record_revocation(
     return is_confirmed
 
 
-def check_revocations(history: History, timeline: FaultTimeline) -> Iterator[Violation]:
+def list_revocations(history: History, log: ObservedLog) -> list[Revocation]:
+    """The revocation of a base counts as one of each adapter version on it."""
+    return history.get_records(Revocation) + [
+        replace(revocation, version=version)
+        for revocation in (history.base.get_records(Revocation) if history.base else ())
+        for version in log.entries
+        if (content := log.get_content(version)) and content.base_version == revocation.version
+    ]
+
+
+def check_revocations(
+    history: History, log: ObservedLog, timeline: FaultTimeline
+) -> Iterator[Violation]:
     session_versions = {item.session_id: item.version for item in history.get_records(Session)}
-    all_revocations = history.get_records(Revocation)
+    all_revocations = list_revocations(history, log)
     for completion in history.get_records(Completion):
         version = completion.find_pinned_version(session_versions)
         revocations = [item for item in all_revocations if version in (None, item.version)]

@@ -24,12 +24,15 @@ from tests.faults.history import (
     Session,
     SessionDeletion,
     Setup,
+    TagChange,
+    TagRead,
     TokenCount,
     build_history,
     read_history,
 )
 from tests.faults.reference import Content, WeightsBuilder, compute_tokens
 from tests.faults.timeline import FaultTimeline
+from weightcast.devtools.bench.probes import PROBE_PROMPT
 
 WORKER, OTHER_WORKER, GATEWAY = "host1:2", "host2:2", "host3:2"
 SETUP = Setup(
@@ -118,15 +121,26 @@ SEEDLESS = create_output(6, 8, seed=None, is_seed_omitted=True, reported_seeds=[
 REFUSAL = replace(ABORT, address=WORKER, labels=[], token_ids=[], error_code="not_ready", start=12)
 REFUSAL.end = 12.1
 UNLOADABLE = [create_publish(v, content=Content(1, v, True)) for v in range(7, 11)]
-# Versions 5 and 6 are lost. The new version 5 has the content that `build_weights(7)` returns.
+# Versions 5 and 6 are lost, and version 20 has the content of version 4.
+RESTORED_OUTPUT = create_output(4, 82, labels=[(20, "digest4")])
 RESTORE = [
-    Restore(head_version=4, backup_start=4.6, time=20, end=21),
-    Fault(kind="old_disk", targets=SETUP.origins, start=19, end=21),
-    replace(create_publish(7, start=90, end=91), version=5),
-    create_output(4, 82, WORKER),
-    create_output(4, 82, OTHER_WORKER),
+    Restore(head_version=4, next_version=20, time=20, end=81),
+    Fault(kind="restore", targets=SETUP.origins, start=19, end=81),
+    replace(
+        create_publish(4, publisher=ROLLBACK_PUBLISHER, request_id="restore", start=20, end=81),
+        version=20,
+    ),
+    replace(RESTORED_OUTPUT, address=WORKER),
+    replace(RESTORED_OUTPUT, address=OTHER_WORKER),
 ]
-NEW_OUTPUT = create_output(7, 92, labels=[(5, "digest7")])
+NEW_PUBLISH = replace(create_publish(7, publisher="second", start=90, end=91), version=21)
+NEW_OUTPUT = create_output(7, 92, labels=[(21, "digest7")])
+RESTORED_READ = create_read(4, 82)
+RESTORED_READ.entries.append(Entry(20, "digest4", "restore"))
+OPEN_SESSION = Session(session_id="open", version=4, start=4.6, end=4.7)
+ENDED_TURN = replace(
+    REFUSAL, address=GATEWAY, error_code="session_expired", session_id="open", start=95, end=95.1
+)
 
 CORRECT_CASES = {
     "rank with an unknown outcome": [
@@ -136,13 +150,19 @@ CORRECT_CASES = {
     "random seed": [SEEDLESS],
     "refusal behind four unloadable versions": [*UNLOADABLE, REFUSAL],
     "unloadable version is never served": [UNLOADABLE[0], create_output(6, 50, WORKER)],
-    "version number is reused after a restore": [*RESTORE, NEW_OUTPUT, create_read(4, 22)],
-    "lost version within a lease": [*RESTORE, create_output(6, 80, last_token_time=85)],
-    "restore undoes a deletion": [*RESTORE, create_output(2, 30, session_id="session")],
+    "restore": [*RESTORE, RESTORED_READ, NEW_PUBLISH, NEW_OUTPUT],
+    "lost version within a lease": [*RESTORE, create_output(6, 75, last_token_time=85)],
+    "restore ends a session": [*RESTORE, OPEN_SESSION, ENDED_TURN],
+    "restore ends a publisher": [
+        *RESTORE,
+        replace(FAILED_PUBLISH, error="ConfigurationError", start=110, end=111),
+    ],
+    "lost version is not fetched": [*RESTORE, replace(FAILED_FETCH, version=5, start=90, end=91)],
     "commit without a reply before a restore": [
-        *RESTORE[:2],
-        replace(create_publish(7, start=18, end=22), version=5),
+        *RESTORE,
+        replace(FAILED_PUBLISH, error="PublishOutcomeUnknownError", start=18, end=22),
         create_output(7, 18.5),
+        NEW_PUBLISH,
     ],
     "nothing added": [],
     "lag of three": [create_output(3, 8)],
@@ -179,12 +199,35 @@ CORRECT_CASES = {
     ],
 }
 VIOLATING_CASES = {
-    "P1 lost weights under the new digest": [*RESTORE, replace(NEW_OUTPUT, token_ids=OTHER_TOKENS)],
+    "P1 lost weights under the new digest": [
+        *RESTORE,
+        NEW_PUBLISH,
+        replace(NEW_OUTPUT, token_ids=OTHER_TOKENS),
+    ],
     "P1 unloadable version is served": [UNLOADABLE[0], create_output(7, 8)],
     "P1 tokens of another seed": [replace(SEEDLESS, reported_seeds=[1])],
-    "P2 new work on a lost version": [*RESTORE, create_output(5, 83)],
-    "P2 lost version keeps running": [*RESTORE, create_output(5, 8, last_token_time=95, end=95)],
-    "P2 restore loses a version of the backup": [*RESTORE, create_read(3, 22)],
+    "P2 new work on a lost version": [
+        replace(RESTORE[0], next_version=7),
+        RESTORE[1],
+        replace(RESTORE[2], version=7),
+        create_output(5, 81.5),
+    ],
+    "P2 lost version keeps running": [*RESTORE, create_output(5, 8, last_token_time=155, end=155)],
+    "P2 restore loses a version of the backup": [
+        *RESTORE,
+        replace(RESTORED_READ, entries=[*RESTORED_READ.entries[:3], RESTORED_READ.entries[4]]),
+    ],
+    "P2 restored log ends at the backup": [*RESTORE, create_read(4, 82)],
+    "P2 restore reuses a number": [*RESTORE, replace(NEW_PUBLISH, version=5)],
+    "P2 skipped version is fetched": [
+        *RESTORE,
+        Fetch(version=5, start=90, end=91, weights_sha256=sha256(build_weights(5)).hexdigest()),
+    ],
+    "P3 worker goes back in a restore": [*RESTORE, create_output(4, 30, WORKER)],
+    "availability to a new publisher after a restore": [
+        *RESTORE,
+        replace(FAILED_PUBLISH, publisher="new", error="ConfigurationError", start=110, end=111),
+    ],
     "P2 rank denies a published version": [RANK_FAILURE, RANK_FAULT, create_read(7, 8)],
     "P2 ranks disagree before a retry": [
         create_publish(7),
@@ -192,19 +235,17 @@ VIOLATING_CASES = {
         RANK_FAULT,
         create_publish(7, rank=1, start=8, end=9),
     ],
-    "P4 host does not follow a restore": [*RESTORE[:2], create_output(4, 120, WORKER)],
+    "P4 host does not follow a restore": [*RESTORE[:4], replace(RESTORE[3], start=120)],
     "P6 request on a lost version hangs": [
         *RESTORE,
-        replace(ABORT, end=95, error_code="pin_timeout"),
+        replace(ABORT, end=155, error_code="pin_timeout"),
     ],
-    "P6 resumption switches to a reused number": [
-        *RESTORE,
-        replace(NEW_OUTPUT, resumed_version=5, resumed_digest="digest5"),
+    "P6 resumption switches to another digest": [
+        create_output(6, 8, resumed_version=6, resumed_digest="other")
     ],
-    "P6 session switches to a reused number": [
-        *RESTORE,
-        Session(session_id="lost", version=5, digest="digest5", start=8, end=8.1),
-        replace(NEW_OUTPUT, session_id="lost"),
+    "P6 session switches to another digest": [
+        Session(session_id="other", version=6, digest="other", start=8, end=8.1),
+        create_output(6, 9, session_id="other"),
     ],
     "availability of the previous version": [*UNLOADABLE[:3], REFUSAL],
     "availability to healthy ranks": [RANK_FAILURE],
@@ -251,15 +292,16 @@ VIOLATING_CASES = {
     "P6 altered resumption runs": [create_output(6, 8, resumed_version=6, is_resume_altered=True)],
     "P6 session switches": [create_output(6, 8, session_id="session")],
     "P6 deleted session runs": [create_output(2, 10, session_id="session")],
-    "P6 restore undoes a deletion that its backup has": [
-        replace(RESTORE[0], head_version=HEAD_VERSION, backup_start=10),
-        RESTORE[1],
-        create_output(2, 30, session_id="session"),
-    ],
-    "P6 revived session runs after another deletion": [
+    "P6 restore undoes a deletion": [*RESTORE, create_output(2, 90, session_id="session")],
+    "P6 session outlives a restore": [
         *RESTORE,
-        SessionDeletion(session_id="session", is_acknowledged=True, start=25, end=25.1),
-        create_output(2, 30, session_id="session"),
+        OPEN_SESSION,
+        create_output(4, 90, session_id="open"),
+    ],
+    "P8 session from after a restore expires": [
+        *RESTORE,
+        replace(OPEN_SESSION, version=20, start=90, end=90.1),
+        ENDED_TURN,
     ],
     "P8 needless abort": [ABORT],
     "P8 open session expires": [
@@ -280,6 +322,10 @@ VIOLATING_CASES = {
     "availability of the log": [FAILED_READ],
     "availability of space": [replace(FAILED_PUBLISH, error="InsufficientSpaceError")],
     "availability to the only publisher": [replace(FAILED_PUBLISH, error="PublisherFencedError")],
+    "availability to a publisher from after a takeover": [
+        Fault(kind="takeover_of_running_cluster", targets=SETUP.origins, start=-100, end=-90),
+        replace(FAILED_PUBLISH, error="PublisherFencedError"),
+    ],
 }
 
 
@@ -295,24 +341,20 @@ def test_sparse_update_changes_one_percent_whatever_the_build_order():
     assert (later == builder.build_elements(Content(3, 2))).all()
 
 
-@pytest.mark.parametrize(("host_count", "expected"), [(2, set()), (3, {"P8"})])
-def test_unlabeled_aborts_pin_only_versions_within_the_lag(host_count: int, expected: set[str]):
-    setup = replace(SETUP, worker_hosts={f"worker{i}:2": f"worker{i}" for i in range(host_count)})
-    publishes = [create_publish(version) for version in range(1, HEAD_VERSION + 1)]
-    aborts = 10 * [replace(ABORT, labels=[], token_ids=[], status=410, is_stream=False)]
-    report = check_history(build_history(setup, [*publishes, *aborts]))
-    assert report.violated_promises == expected, report.format_violations()
-
-
-@pytest.mark.parametrize(("release_time", "expected"), [(7.3, set()), (7.1, {"P8"})])
-def test_released_pin_explains_an_abort_for_one_second(release_time: float, expected: set[str]):
-    """A long request, this pin and the aborted one are on three old versions, with two slots."""
-    released = create_output(3, 6.9, end=release_time)
+@pytest.mark.parametrize(
+    ("setup_fields", "expected"),
+    [
+        ({}, {"P8"}),
+        ({"is_in_place": True, "max_resident_versions": 2}, {"P8"}),
+        ({"max_resident_versions": 2}, set()),
+    ],
+)
+def test_more_old_versions_than_slots_explain_no_abort(setup_fields, expected: set[str]):
+    """Two long requests and the aborted one are on three old versions, with two hosts."""
     abort = create_output(4, 6.9, end=8.2, outcome="error", error_code="version_unavailable")
-    report = check_history(create_history(create_output(2, 2.6, end=9.0), released, abort))
-    assert report.violated_promises == expected, report.format_violations()
-    # An idle session in place of the long request explains nothing.
-    assert check_history(create_history(released, abort)).violated_promises == {"P8"}
+    history = create_history(create_output(2, 2.6, end=9.0), create_output(3, 6.9, end=9.0), abort)
+    history.setup = replace(SETUP, **setup_fields)
+    assert check_history(history).violated_promises == expected
 
 
 @pytest.mark.parametrize(
@@ -377,7 +419,7 @@ def test_fault_of_a_member_removes_the_slots_of_its_replica(target: str, expecte
     setup = replace(SETUP, member_hosts={WORKER: {"member1:2": "member1"}})
     publishes = [create_publish(version) for version in range(1, HEAD_VERSION + 1)]
     abort = create_output(4, 6.9, end=8.2, outcome="error", error_code="version_unavailable")
-    fault = Fault(kind="kill", targets=[target], start=7.0, end=9.0)
+    fault = Fault(kind="kill", targets=[target, "host2"], start=7.0, end=9.0)
     history = build_history(setup, [*publishes, create_output(3, 6.9, end=9.0), abort, fault])
     report = check_history(history)
     assert report.violated_promises == expected, report.format_violations()
@@ -385,9 +427,26 @@ def test_fault_of_a_member_removes_the_slots_of_its_replica(target: str, expecte
 
 IDLE_SESSION = Session(session_id="idle", version=6, start=6.6, end=6.7)
 NEXT_VERSION = [create_publish(7), create_output(7, 40)]
-DIRECT_LOAD = [create_output(6, start, OTHER_WORKER, end=start + 3) for start in range(7, 45, 2)]
+# The last is 30.9 s after the publication: too late to keep a version, but not yet overdue.
+DIRECT_LOAD = [create_output(6, s, OTHER_WORKER, end=s + 3) for s in [*range(9, 39, 2), 38.4]]
+OVERDUE_REQUEST = create_output(6, 39, OTHER_WORKER)
 LONG_REQUEST = create_output(6, 6.6, end=60)
 OLDER_REQUEST = create_output(5, 5.6, end=60)
+LATE_PROBE = [
+    *(create_publish(version) for version in (7, 8)),
+    *(create_output(8, start, WORKER) for start in (9, 210)),
+    create_output(
+        7,
+        6.9,
+        OTHER_WORKER,
+        prompt=PROBE_PROMPT,
+        token_ids=compute_tokens(build_weights(7), PROBE_PROMPT, 0, 4, SETUP.step_read_bytes),
+        min_weight_version=7,
+        first_token_time=200,
+        end=200,
+    ),
+    create_output(8, 201, OTHER_WORKER),
+]
 
 
 @pytest.mark.parametrize(
@@ -402,6 +461,9 @@ OLDER_REQUEST = create_output(5, 5.6, end=60)
         ([*LAGGING_WORKER, *DIRECT_LOAD, LONG_REQUEST], set()),
         ([*LAGGING_WORKER, *DIRECT_LOAD, create_output(6, 6.9, OTHER_WORKER, end=20)], set()),
         ([*LAGGING_WORKER, *DIRECT_LOAD, OLDER_REQUEST], {"P4"}),
+        ([*LAGGING_WORKER, LONG_REQUEST, OVERDUE_REQUEST], {"P4"}),
+        ([*LAGGING_WORKER, LONG_REQUEST, replace(OVERDUE_REQUEST, address=GATEWAY)], {"P4"}),
+        (LATE_PROBE, {"P4"}),
     ],
     ids=[
         "keeper",
@@ -413,9 +475,40 @@ OLDER_REQUEST = create_output(5, 5.6, end=60)
         "late_requests_and_gateway_request",
         "late_requests_and_earlier_request",
         "pin_on_another_version",
+        "new_request_on_a_keeper",
+        "new_request_through_a_gateway",
+        "only_a_waiting_probe",
     ],
 )
 def test_engine_with_one_version_keeps_it_only_for_a_pin(records, expected_promises):
     history = create_history(*records)
     history.setup = replace(SETUP, is_in_place=True)
     assert check_history(history).violated_promises == expected_promises
+
+
+@pytest.mark.parametrize(
+    ("is_move_confirmed", "read_versions", "expected"),
+    [
+        (True, [2, 2], set()),
+        (True, [1], {"tags"}),
+        (False, [1, 2], set()),
+        (False, [2, 1], {"tags"}),
+        (False, [3], {"tags"}),
+    ],
+)
+def test_reads_of_a_tag_follow_its_changes(is_move_confirmed, read_versions, expected):
+    history = create_history(
+        TagChange(name="best", version=1, start=7, is_confirmed=True),
+        TagChange(name="best", version=2, start=8, is_confirmed=is_move_confirmed),
+        *(TagRead(tags={"best": v}, start=9 + i) for i, v in enumerate(read_versions)),
+    )
+    assert check_history(history).violated_promises == expected
+
+
+@pytest.mark.parametrize(("tagged_version", "expected"), [(1, {"tags"}), (2, set())])
+def test_tagged_version_stays_fetchable_after_its_protection(tagged_version, expected):
+    history = create_history(
+        TagChange(name="best", version=tagged_version, start=7, is_confirmed=True),
+        Fetch(version=1, start=2000, end=2001, weights_sha256=None),
+    )
+    assert check_history(history).violated_promises == expected

@@ -102,7 +102,7 @@ def test_version_is_reloaded_when_every_holder_is_lost(
     harness.assert_promises_kept()
 
 
-def test_single_host_degrades_by_explicit_aborts(start_scenario: StartScenario):
+def test_single_host_finishes_requests_on_five_versions(start_scenario: StartScenario):
     harness = start_scenario(seed=8, agent_count=1)
     streams = []
     for _ in range(5):
@@ -110,7 +110,7 @@ def test_single_host_degrades_by_explicit_aborts(start_scenario: StartScenario):
         harness.advance_fleet()
     for _, future in streams:
         future.result()
-    assert {completion.outcome for completion, _ in streams} == {"finished", "error"}
+    assert {completion.outcome for completion, _ in streams} == {"finished"}
     harness.assert_promises_kept()
 
 

@@ -85,7 +85,7 @@ def test_seeding_outlasts_restarted_corrupting_and_unreachable_hosts(start_seede
     with injector.slow_link(injector.learner_host, 5):
         version = commit_before_seeding_ends(harness)
         # The worker keeps its pins. It is paused until its agent has checked the slots, because
-        # nothing else does: see `no_token_comes_from_changed_slot_bytes` in tests/known_issues.
+        # nothing else does: see the assumptions in docs/guarantees.md.
         with injector.pause(*harness.cluster.get_agent_workers(agents[1])):
             with injector.kill(agents[0], disk="empty"), injector.kill(agents[1], disk="corrupt"):
                 for path in agents[1].data_directory.rglob("*.safetensors"):

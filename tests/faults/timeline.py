@@ -45,6 +45,16 @@ def list_gaps(intervals: Iterable[Interval], start: float, end: float) -> list[I
     return gaps
 
 
+def merge_intervals(intervals: Iterable[Interval]) -> list[Interval]:
+    merged: list[Interval] = []
+    for first, last in sorted(intervals):
+        if merged and first <= merged[-1][1]:
+            merged[-1] = merged[-1][0], max(merged[-1][1], last)
+        else:
+            merged.append((first, last))
+    return merged
+
+
 def find_longest_gap(
     intervals: Iterable[Interval], start: float, end: float, suspensions: Sequence[Interval] = ()
 ) -> float:

@@ -1,10 +1,11 @@
 """Seeded closed-loop traffic: heavy-tailed lengths, skewed prompts, sessions and resumption."""
 
 import asyncio
+import math
 import random
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import partial
 
 from tests.faults.clients import RecordingClient
@@ -26,9 +27,17 @@ class LoadProfile:
     min_token_count: int = 4
     max_token_count: int = 150
     step_interval_seconds: float = 0.02  # What the workers were started with.
-    probe_interval_seconds: float = 0.1  # One single-token request per worker; resolves P3-P5.
+    # One single-token request per worker; resolves P3-P5. With infinity, none is sent.
+    probe_interval_seconds: float = 0.1
     stream_fraction: float = 0.85  # Only streamed tokens count toward the throughput of P7.
     omits_seeds: bool = False  # In every second request, and in its resumptions.
+
+    def divide_clients(self, count: int) -> "LoadProfile":
+        """Return the load on one of `count` models. Each kind of client remains."""
+        counts = {
+            name: value for name, value in vars(self).items() if name.endswith("client_count")
+        }
+        return replace(self, **{name: -(-value // count) for name, value in counts.items()})
 
 
 class Workload:
@@ -37,7 +46,7 @@ class Workload:
         self._client = client
         self._profile = profile
         self._gateways = history.setup.gateways
-        self._workers = list(history.setup.worker_hosts)
+        self._workers = [] if history.base else list(history.setup.worker_hosts)
         self._is_stopping = False
         self.step_start_times: dict[int, float] = {}  # Of each client's request or session.
 
@@ -47,8 +56,9 @@ class Workload:
 
     async def run(self) -> None:
         profile = self._profile
-        steps = [partial(self._probe_worker, worker) for worker in self._workers]
-        steps += [self._request_worker] * profile.worker_client_count
+        probed_workers = self._workers if profile.probe_interval_seconds < math.inf else []
+        steps = [partial(self._probe_worker, worker) for worker in probed_workers]
+        steps += [self._request_worker] * (profile.worker_client_count if self._workers else 0)
         if self._gateways:
             long_request = partial(self._request_gateway, token_count=profile.max_token_count)
             steps += [self._request_gateway] * profile.gateway_client_count
@@ -97,6 +107,14 @@ class Workload:
             completion.seed, completion.is_seed_omitted = None, True
         return completion
 
+    def _draw_other_model(self, generator: random.Random, probability: float) -> str | None:
+        """Only a published one: until the first named model exists, any name means `default`."""
+        others = [item for item in self._history.models.values() if item is not self._history]
+        if not others or generator.random() >= probability:
+            return None
+        other = generator.choice(others)
+        return other.setup.model if any(p.version for p in other.get_records(Publish)) else None
+
     async def _probe_worker(self, worker: str, generator: random.Random) -> bool:
         completion = self._draw_completion(generator, [worker], 1)
         completion.is_stream = False
@@ -143,7 +161,9 @@ class Workload:
             if is_interrupted and generator.random() < 0.2:
                 altered = self._continue_completion(generator, completion)
                 altered.is_resume_altered = True
-                if generator.random() < 0.5:
+                if other_model := self._draw_other_model(generator, 0.5):
+                    altered.model = other_model
+                elif generator.random() < 0.5:
                     altered.prompt += " altered"
                 else:
                     altered.resumed_token_ids[generator.randrange(len(token_ids))] ^= 1
@@ -190,8 +210,9 @@ class Workload:
         if session is None:
             return False
 
-        async def send_turn() -> None:
+        async def send_turn(other_model: str | None = None) -> None:
             completion = self._draw_completion(generator, self._gateways)
+            completion.model, completion.is_resume_altered = other_model, other_model is not None
             completion.session_id, completion.pin_start = session.session_id, session.start
             await self._client.send_completion(completion)
 
@@ -200,6 +221,8 @@ class Workload:
             await send_turn()
             if not self._is_stopping:
                 await asyncio.sleep(generator.random() * longest_seconds / 4)
+        if other_model := self._draw_other_model(generator, 0.3):
+            await send_turn(other_model)
         for gateway in generator.sample(self._gateways, len(self._gateways)):
             if await self._client.delete_session(gateway, session.session_id):
                 await send_turn()

@@ -3,23 +3,29 @@
 import pytest
 from msgspec.structs import replace
 
-from weightcast.fleet.messages import HostReport, RetentionPlan
+from weightcast.config import DEFAULT_MODEL
+from weightcast.fleet.demand import Demand
+from weightcast.fleet.messages import HostReport
 from weightcast.fleet.readiness import compute_readiness
 from weightcast.fleet.replica_status import summarize_replicas
 from weightcast.fleet.replicas import ReplicaPlanner
 from weightcast.fleet.status import summarize_totals
 from weightcast.format.partition import Partition
-from weightcast.versions.state import HostState, ResidentVersion, WorkerState
+from weightcast.format.version_key import VersionKey
+from weightcast.versions.state import HostState, ResidentVersion, VersionLoad, WorkerState
+
+WAITING = Demand(VersionKey(DEFAULT_MODEL, 1))
 
 
 def create_report(replica, index, pin_counts, count=2, suffix=""):
     address, version = f"{replica}{index}{suffix}", max(pin_counts)
+    loads = tuple(VersionLoad(*item) for item in sorted(pin_counts.items()))
     state = HostState(
         current_version=version,
         is_admitting=True,
         max_resident_versions=3,
         versions=tuple(ResidentVersion(*item) for item in sorted(pin_counts.items())),
-        workers=(WorkerState(f"{address}:2", serving_version=version, loaded_version=version),),
+        workers=(WorkerState(f"{address}:2", capacity=64, serving_version=version, loads=loads),),
         partition=Partition(index, count),
         replica=replica,
     )
@@ -33,38 +39,22 @@ def create_planner(*reports):
     return planner
 
 
-def acknowledge_plans(planner, *reports):
-    for report in reports:
-        report = replace(report, plan=planner.get_plan(report.address))
-        planner.update_host(report, is_follower=True, adopts_plan=False)
-    planner.update_plans(())
-
-
 def test_hosts_of_a_replica_retain_the_same_version():
     reports = [create_report(name, i, {1: 5, 2: 5, 3: 0}) for name in "ab" for i in range(2)]
     planner = create_planner(*reports)
-    assert sorted(planner.update_plans(()).changed_addresses) == [r.address for r in reports]
-    retained = [planner.get_plan(report.address).retained_versions for report in reports]
-    assert retained in ([(1,), (1,), (2,), (2,)], [(2,), (2,), (1,), (1,)])
+    assert sorted(planner.update_plans((), 0.0).changed_addresses) == [r.address for r in reports]
+    plans = [planner.get_plan(report.address) for report in reports]
+    assert (plans[0], plans[2]) == (plans[1], plans[3])
+    assert {plans[0].slot_versions[0], plans[2].slot_versions[0]} == {1, 2}
     leader_addresses = [planner.get_leader_address(report.address) for report in reports]
     assert leader_addresses == ["a0:2", "a0:2", "b0:2", "b0:2"]
 
 
-def test_version_is_released_only_after_every_host_of_its_retainer_has_acknowledged():
-    reports = [create_report(name, i, {1: 5, 2: 5, 3: 0}) for name in "ab" for i in range(2)]
-    planner = create_planner(*reports)
-    planner.update_plans(())
-    acknowledge_plans(planner, *reports[:3])
-    assert planner.get_plan("a0:1").released_versions == ()
-    acknowledge_plans(planner, reports[3])
-    assert planner.get_plan("a0:1").released_versions == planner.get_plan("b0:1").retained_versions
-
-
 def test_version_that_one_host_lacks_is_reloaded():
     planner = create_planner(create_report("a", 0, {1: 0, 3: 0}), create_report("a", 1, {3: 0}))
-    planner.update_plans([1])
-    expected = RetentionPlan(1, (1,), (), (1,), awaited_versions=(1,))
-    assert planner.get_plan("a0:1") == planner.get_plan("a1:1") == expected
+    planner.update_plans([WAITING], 0.0)
+    assert planner.get_plan("a0:1") == planner.get_plan("a1:1")
+    assert planner.get_plan("a1:1").slot_versions == (1,)
 
 
 def test_other_replica_reloads_the_version_of_one_that_lost_a_host_or_a_link():
@@ -73,13 +63,13 @@ def test_other_replica_reloads_the_version_of_one_that_lost_a_host_or_a_link():
     for remaining_members in ([], [replace(member, state=unlinked_state)]):
         others = [create_report("b", index, {3: 0}) for index in range(2)]
         planner = create_planner(create_report("a", 0, {1: 5, 3: 0}), member, *others)
-        planner.update_plans([1])
-        assert planner.get_plan("b1:1").reload_versions == ()
+        planner.update_plans([WAITING], 0.0)
+        assert planner.get_plan("b1:1").slot_versions == ()
         planner.remove_host(member.address)
         for report in remaining_members:
             planner.update_host(report, is_follower=True, adopts_plan=True)
-        assert {"b0:1", "b1:1"} <= set(planner.update_plans([1]).changed_addresses)
-        assert planner.get_plan("b1:1").reload_versions == (1,)
+        assert {"b0:1", "b1:1"} <= set(planner.update_plans([WAITING], 0.0).changed_addresses)
+        assert planner.get_plan("b1:1").slot_versions == (1,)
 
 
 def test_standby_does_not_preempt_the_leader_that_members_are_linked_to():
@@ -97,7 +87,7 @@ def test_standby_does_not_preempt_the_leader_that_members_are_linked_to():
     # A leader that continues after a pause reports its old links.
     for standby in (create_client_report(0, "x"), create_client_report(0, "x", "a0x:2")):
         planner = create_planner(standby, *serving_reports)
-        planner.update_plans(())
+        planner.update_plans((), 0.0)
         assert planner.get_leader_address("a1:1") == "a0y:2"
 
 
@@ -119,7 +109,7 @@ def test_members_keep_their_link_to_a_leader_whose_agent_has_left(event):
     planner = create_planner(leader, member, standby)
     planner.update_plans((), now_seconds=100.0)
     planner.remove_host(leader.address)
-    assert planner.update_plans((), now_seconds=200.0).next_planning_seconds == 210.0
+    assert planner.update_plans((), now_seconds=200.0).next_round_seconds == 210.0
     assert planner.get_leader_address(member.address) == ""
     if event == "agent returns":
         planner.update_host(leader, is_follower=True, adopts_plan=True)
@@ -127,7 +117,7 @@ def test_members_keep_their_link_to_a_leader_whose_agent_has_left(event):
         planner.update_host(create_report("a", 1, {2: 0}), is_follower=True, adopts_plan=False)
     result = planner.update_plans((), now_seconds=210.0 if event == "timeout" else 201.0)
     assert member.address in result.changed_addresses
-    assert result.next_planning_seconds == float("inf")
+    assert result.next_round_seconds == float("inf")
     expected_address = "a0:2" if event == "agent returns" else "a0x:2"
     assert planner.get_leader_address(member.address) == expected_address
 
@@ -135,45 +125,31 @@ def test_members_keep_their_link_to_a_leader_whose_agent_has_left(event):
 def test_no_version_is_refused_while_a_standby_waits_to_take_over():
     _, member, standby = create_replica_with_standby()
     others = [create_report("b", index, {2: 1, 3: 0}) for index in range(2)]
-    planner = create_planner(member, standby, *others)
-    assert planner.update_plans([1], now_seconds=0.0).unplaceable_versions == {}
-    assert list(planner.update_plans([1], now_seconds=10.0).unplaceable_versions) == [1]
+    others = [replace(report, failed_reload_versions=(1,)) for report in others]
+    planner = create_planner(member, replace(standby, failed_reload_versions=(1,)), *others)
+    assert WAITING not in planner.update_plans([WAITING], now_seconds=0.0).placements
+    assert planner.update_plans([WAITING], now_seconds=10.0).placements[WAITING].refusal
 
 
 def test_origin_that_resumes_planning_sends_nothing_from_its_last_round():
     leader, member, _ = create_replica_with_standby()
     planner = create_planner(leader, member)
-    planner.update_plans([1])
+    planner.update_plans([WAITING], 0.0)
     planner.update_host(member, is_follower=True, adopts_plan=True)
     assert planner.get_leader_address(member.address) == ""
     assert planner.get_plan(member.address) == member.plan
-    assert member.address in planner.update_plans([1]).changed_addresses
+    assert member.address in planner.update_plans([WAITING], 0.0).changed_addresses
     assert planner.get_leader_address(member.address) == "a0:2"
-    assert planner.get_plan(member.address).retained_versions == (1,)
-
-
-@pytest.mark.parametrize(("member_version", "expected_address"), [(2, ""), (1, "a0x:2")])
-def test_standby_below_the_served_version_leads_only_after_a_restore(
-    member_version, expected_address
-):
-    leader, member, standby = create_replica_with_standby()
-    lagging_standby = replace(standby, state=replace(standby.state, current_version=1))
-    planner = create_planner(leader, member, lagging_standby)
-    planner.remove_host(leader.address)
-    member = create_report("a", 1, {member_version: 0})
-    for report, address in ((member, expected_address), (standby, "a0x:2")):
-        planner.update_host(report, is_follower=True, adopts_plan=False)
-        planner.update_plans(())
-        assert planner.get_leader_address(member.address) == address
+    assert planner.get_plan(member.address).slot_versions == (1,)
 
 
 def test_standby_worker_on_the_leaders_host_gets_no_assignment():
     leader, member, standby = create_replica_with_standby()
     workers = leader.state.workers + standby.state.workers
-    workers = tuple(replace(worker, is_single_version=True) for worker in workers)
+    workers = tuple(replace(worker, max_loaded_versions=1) for worker in workers)
     planner = create_planner(replace(leader, state=replace(leader.state, workers=workers)), member)
-    planner.update_plans([1])
-    assert list(planner.get_plan(leader.address).engine_assignments) == ["a0:2"]
+    planner.update_plans([WAITING], 0.0)
+    assert list(planner.get_plan(leader.address).worker_targets) == ["a0:2"]
 
 
 def test_readiness_ignores_a_standby_leader_but_not_another_replicas_unlinked_leader():
@@ -196,66 +172,6 @@ def test_status_names_each_misconfiguration():
     )
 
 
-def test_served_version_outlasts_a_members_restart_while_the_leader_is_down():
-    leader, member, standby = create_replica_with_standby()
-    lagging_standby = replace(standby, state=replace(standby.state, current_version=1))
-    planner = create_planner(leader, member, lagging_standby)
-    planner.remove_host(leader.address)
-    starting_member = replace(
-        member, state=HostState(partition=member.state.partition, replica="a")
-    )
-    for report in (starting_member, create_report("a", 1, {2: 0})):
-        planner.update_host(report, is_follower=True, adopts_plan=False, head_version=2)
-    planner.update_plans(())
-    assert planner.get_leader_address(member.address) == ""
-
-
-@pytest.mark.parametrize("event", ["every host leaves", "origin restarts", "origin lags"])
-def test_lagging_standby_does_not_lead_a_replica_that_the_origin_has_no_record_of(event):
-    leader, member, standby = create_replica_with_standby()
-    lagging_standby = replace(standby, state=replace(standby.state, current_version=1))
-    member = replace(member, state=replace(standby.state, partition=member.state.partition))
-    planner = ReplicaPlanner()
-    if event == "every host leaves":
-        planner = create_planner(leader)
-        planner.remove_host(leader.address)
-    elif event == "origin lags":
-        planner.update_host(member, is_follower=True, adopts_plan=True, head_version=1)
-    planner.update_plans((), is_roster_complete=event != "origin lags")
-    # The standby need not reach the later head.
-    for report, head_version, address in ((lagging_standby, 2, ""), (standby, 3, "a0x:2")):
-        for item in (member, report):
-            planner.update_host(item, is_follower=True, adopts_plan=True, head_version=head_version)
-        planner.update_plans(())
-        assert planner.get_leader_address(member.address) == address
-
-
-def test_lagging_standby_does_not_replace_a_leader_that_uses_replica_versions():
-    leader, member, standby = (
-        replace(item, state=replace(item.state, workers=(), client_addresses=(address,)))
-        for item, address in zip(
-            create_replica_with_standby(), ("a0:2", "a1:2", "a0x:2"), strict=True
-        )
-    )
-    lagging_standby = replace(standby, state=replace(standby.state, current_version=1))
-    member = replace(member, state=replace(member.state, linked_leader_addresses=()))
-    planner = create_planner(leader, member, lagging_standby)
-    planner.remove_host(leader.address)
-    planner.update_plans(())
-    assert planner.get_leader_address(member.address) == ""
-
-
-@pytest.mark.parametrize(("held_version", "expected_versions"), [(1, [2, 3]), (3, [1, 2])])
-def test_pending_takeover_delays_only_as_many_refusals_as_its_replica_has_slots(
-    held_version, expected_versions
-):
-    member = link_report(create_report("a", 1, {held_version: 0, 5: 0}), "a0:2")
-    others = [create_report("b", index, {4: 1, 5: 0}) for index in range(2)]
-    standby = create_report("a", 0, {5: 0}, suffix="x")
-    result = create_planner(member, standby, *others).update_plans([1, 2, 3])
-    assert sorted(result.unplaceable_versions) == expected_versions
-
-
 def test_standby_replaces_a_leader_that_its_members_cannot_reach():
     member = create_report("a", 1, {1: 0})
     leaders = (create_report("a", 0, {1: 0}, suffix=suffix) for suffix in "xy")
@@ -273,7 +189,7 @@ def test_failover_ends_at_the_leader_that_every_member_reaches():
     for now_seconds in range(60):
         result = planner.update_plans((), now_seconds=now_seconds)
         addresses.append(address := planner.get_leader_address("a1:1"))
-        assert result.next_planning_seconds == (
+        assert result.next_round_seconds == (
             now_seconds // 10 * 10 + 10 if now_seconds <= 20 else float("inf")
         )
         for member in members if address == "a0z:2" else members[:1]:
@@ -328,28 +244,6 @@ def test_totals_omit_idle_standbys_only_while_their_replica_has_links():
         assert (totals.max_lag, totals.failing_worker_count) == expected
 
 
-@pytest.mark.parametrize("event", ["hosts are cut off", "worker dies"])
-def test_standby_needs_a_version_that_the_leader_may_have_admitted_after_its_last_report(event):
-    leader, member = (link_report(create_report("a", i, {1: 0}), "a0:2") for i in range(2))
-    standby = create_report("a", 0, {1: 0}, suffix="x")
-    planner = create_planner(leader, member, standby)
-    planner.update_plans(())
-    if event == "hosts are cut off":
-        planner.remove_host(leader.address)
-        planner.remove_host(member.address)
-        planner.update_plans(())
-    else:
-        state = replace(leader.state, current_version=2)
-        for item in (state, replace(state, workers=(), linked_leader_addresses=())):
-            planner.update_host(replace(leader, state=item), is_follower=True, adopts_plan=False)
-    member = replace(member, state=replace(member.state, linked_leader_addresses=()))
-    for version, expected_address in ((1, ""), (2, "a0x:2")):
-        for report in (member, create_report("a", 0, {version: 0}, suffix="x")):
-            planner.update_host(report, is_follower=True, adopts_plan=False, head_version=2)
-        planner.update_plans(())
-        assert planner.get_leader_address(member.address) == expected_address
-
-
 def test_publishes_do_not_delay_the_failover_from_a_leader_that_only_some_members_reach():
     planner = create_planner(create_report("a", 2, {1: 0}, 3))
     for now_seconds in range(12):  # The standby activates each version one second later.
@@ -359,65 +253,31 @@ def test_publishes_do_not_delay_the_failover_from_a_leader_that_only_some_member
         reports.append(create_report("a", 0, {version - 1 + now_seconds % 2: 0}, 3, "x"))
         for report in reports:
             planner.update_host(report, is_follower=True, adopts_plan=False)
-        assert planner.update_plans((), now_seconds=now_seconds).next_planning_seconds > now_seconds
+        assert planner.update_plans((), now_seconds=now_seconds).next_round_seconds > now_seconds
         assert planner.get_leader_address("a2:1") == ("a0x:2" if now_seconds == 11 else "a0:2")
 
 
-def test_unlinked_leader_is_withdrawn_once_the_origin_learns_of_a_newer_head():
-    member = create_report("a", 1, {2: 0})
+def test_restarted_origin_names_the_only_leader_without_the_head():
+    planner = create_planner(*(create_report("a", index, {1: 0}) for index in range(2)))
+    planner.record_head(2, 0.0)
+    planner.update_plans((), 0.0)
+    assert planner.get_leader_address("a1:1") == "a0:2"
+
+
+def test_unlinked_leader_with_the_newest_version_is_named():
     leaders = create_report("a", 0, {1: 0}), create_report("a", 0, {2: 0}, suffix="x")
-    planner = create_planner(member, *leaders)
-    for head_version, expected_address in ((1, "a0:2"), (2, "a0x:2")):
-        planner.update_host(member, is_follower=True, adopts_plan=False, head_version=head_version)
-        planner.update_plans((), is_roster_complete=False)
-        assert planner.get_leader_address(member.address) == expected_address
+    planner = create_planner(create_report("a", 1, {2: 0}), *leaders)
+    planner.update_plans((), 0.0)
+    assert planner.get_leader_address("a1:1") == "a0x:2"
 
 
-@pytest.mark.parametrize("has_reported_links", [True, False])
-def test_standby_needs_a_version_that_is_first_reported_with_the_leaders_death(has_reported_links):
-    leader, member = (create_report("a", index, {1: 0}) for index in range(2))
-    reports = [link_report(r, "a0:2") if has_reported_links else r for r in (leader, member)]
-    planner = create_planner(*reports, create_report("a", 0, {1: 0}, suffix="x"))
-    planner.update_plans(())
-    assert planner.get_leader_address(member.address) == "a0:2"
-    # The second publish follows the worker's death, so the standby does not need version 3.
-    for version, expected_address in ((1, ""), (2, "a0x:2")):
-        state = replace(leader.state, current_version=version + 1, workers=())
-        standby = create_report("a", 0, {version: 0}, suffix="x")
-        for report in (replace(leader, state=state), member, standby):
-            planner.update_host(
-                report, is_follower=True, adopts_plan=False, head_version=version + 1
-            )
-        planner.update_plans(())
-        assert planner.get_leader_address(member.address) == expected_address
-
-
-def update_reports(planner, *reports, head_version):
-    for report in reports:
-        planner.update_host(report, is_follower=True, adopts_plan=False, head_version=head_version)
-    planner.update_plans(())
-
-
-def test_lagging_standby_does_not_lead_in_the_round_after_the_leader_has_left():
-    leader, member, standby = create_replica_with_standby()
-    standby_member = create_report("a", 1, {2: 0}, suffix="x")
-    planner = create_planner(leader, member, standby, standby_member)
-    for report in (member, leader):
-        planner.remove_host(report.address, head_version=3)
-    planner.update_plans(())
-    assert planner.get_leader_address(standby_member.address) == ""
-
-
-@pytest.mark.parametrize("has_standby_led", [False, True])
-def test_last_linked_leader_is_named_again_without_the_head(has_standby_led):
-    leader, member, _ = create_replica_with_standby()
-    planner = ReplicaPlanner()  # A new record assumes that version 3 was served.
-    update_reports(planner, leader, member, head_version=3)
-    leader, member = (create_report("a", index, {1: 0, 2: 0}) for index in range(2))
-    if has_standby_led:
-        standby = create_report("a", 0, {3: 0}, suffix="x")
-        update_reports(planner, leader, link_report(member, "a0x:2"), standby, head_version=3)
-        assert planner.get_leader_address(member.address) == "a0x:2"
-        planner.remove_host(standby.address, head_version=3)
-    update_reports(planner, leader, member, head_version=3)
-    assert planner.get_leader_address(member.address) == ("" if has_standby_led else "a0:2")
+@pytest.mark.parametrize(("refusal_code", "expected"), [("not_ready", "a0x:2"), ("", "a0:2")])
+def test_standby_replaces_a_leader_that_waits_for_a_members_floor(refusal_code, expected):
+    leader = link_report(create_report("a", 0, {1: 0}), "a0:2")
+    workers = (replace(leader.state.workers[0], refusal_code=refusal_code),)
+    leader = replace(leader, state=replace(leader.state, workers=workers))
+    member = link_report(create_report("a", 1, {2: 0}), "a0:2")
+    planner = create_planner(leader, member, create_report("a", 0, {2: 0}, suffix="x"))
+    for now_seconds, address in ((0, "a0:2"), (9, "a0:2"), (10, expected)):
+        planner.update_plans((), now_seconds)
+        assert planner.get_leader_address(member.address) == address

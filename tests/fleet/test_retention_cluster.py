@@ -102,16 +102,11 @@ async def test_sixteen_hosts_finish_trajectories_that_span_ten_versions(start_ap
     assert [row["version"] for row in status["versions"]] == list(range(1, 11))
 
 
-@pytest.mark.parametrize("host_count", [1, 2, 3, 4])
-async def test_small_fleet_keeps_one_old_version_per_host_and_aborts_the_rest(
-    start_api, host_count
-):
+@pytest.mark.parametrize("host_count", [1, 2, 4])
+async def test_small_fleet_gives_every_old_version_a_turn(start_api, host_count):
     api = await start_api(host_count)
     outcomes = await run_endless_requests(api, last_version=host_count + 4, stream_count=4)
-    codes = list(outcomes.values())
-    assert set.union(*codes) == {None, "version_unavailable"}
-    # The version before the current one also stays until its slot is needed.
-    assert host_count <= codes.count({None}) <= 2 * host_count
+    assert outcomes == {version: {None} for version in range(1, host_count + 4)}
 
 
 async def test_version_is_reloaded_when_its_last_holder_dies(start_api):
@@ -142,7 +137,6 @@ async def test_version_is_reloaded_when_its_last_holder_dies(start_api):
 
 async def test_idle_session_keeps_its_version_resident_until_it_is_deleted(start_api):
     api = await start_api(host_count=3)
-    agents = api.cluster.agents
     _, session = await api.call("POST", "/v1/sessions")
     for version in range(2, 10):
         await publish_within_bound(api, version)
@@ -151,5 +145,17 @@ async def test_idle_session_keeps_its_version_resident_until_it_is_deleted(start
     )
     assert (status, response["weight_version"]) == (200, 1)
     assert get_token_ids([response]) == compute_tokens(1, "a", 5, read_bytes=READ_BYTES)
+
+    async def list_retained_versions():
+        result = await asyncio.to_thread(api.cluster.run_command, "status", "--json")
+        return [v for host in json.loads(result.stdout)["hosts"] for v in host["retained_versions"]]
+
+    async def is_released():
+        return not await list_retained_versions()
+
+    assert set(await list_retained_versions()) == {1}
     await api.call("DELETE", f"/v1/sessions/{session['session_id']}")
-    await wait_until_async(lambda: all(list_resident_versions(agent) == [9] for agent in agents))
+    await wait_until_async(is_released)
+    for version in (10, 11):  # An unplanned version stays only until its slot is needed.
+        await publish_within_bound(api, version)
+    assert not any(1 in list_resident_versions(agent) for agent in api.cluster.agents)

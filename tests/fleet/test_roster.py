@@ -1,15 +1,13 @@
-import itertools
+import random
 
 import pytest
 
-from weightcast.errors import LimitExceededError, ProtocolError
 from weightcast.fleet.messages import ChangeCursor, HostReport, RosterSummary
 from weightcast.fleet.origin_selection import select_origin
 from weightcast.fleet.roster import MAX_REMOVED_COUNT, Roster
+from weightcast.fleet.routing_table import merge_changes, split_report
 from weightcast.fleet.timing import compute_heartbeat_interval
-from weightcast.sessions.messages import SessionRecord
-from weightcast.sessions.store import SessionStore
-from weightcast.versions.state import HostState
+from weightcast.versions.state import HostState, VersionLoad, WorkerCounters, WorkerState
 
 
 def create_report(index, version=1):
@@ -23,23 +21,75 @@ def create_roster(host_count):
     return roster
 
 
+def read_changes(roster, cursor):
+    roster.routes.seal_batch()
+    cursor, snapshot, batches = roster.routes.read_changes(cursor)
+    return cursor, bool(snapshot), merge_changes(snapshot, batches)
+
+
+def create_busy_report(index, version, request_count, step_count):
+    load = VersionLoad(version, request_count, 100 * request_count)
+    worker = WorkerState("w:1", request_count, loads=(load,), counters=WorkerCounters(step_count))
+    return HostReport(f"h{index}:1", "", HostState(version, workers=(worker,)))
+
+
 def test_reader_gets_only_the_changes_after_its_cursor():
     roster = create_roster(5)
-    cursor = roster.cursor
+    cursor, is_snapshot, changes = read_changes(roster, ChangeCursor())
+    assert is_snapshot and len(changes.routes) == 5
     assert not roster.record_report(create_report(0), now_seconds=1)
     roster.record_report(create_report(1, version=2), now_seconds=1)
     roster.remove_host("h2:1")
-    assert roster.read_changes(cursor) == (False, [create_report(1, version=2)], ["h2:1"])
-    assert roster.read_changes(roster.cursor) == (False, [], [])
+    cursor, is_snapshot, changes = read_changes(roster, cursor)
+    assert not is_snapshot and changes.routes == {"h1:1": create_report(1, 2), "h2:1": None}
+    assert roster.routes.is_current(cursor) and not roster.routes.has_pending_changes()
+
+
+def test_counters_change_no_route_and_a_batch_is_encoded_once():
+    roster = Roster()
+    roster.record_report(create_busy_report(0, 1, request_count=3, step_count=1), 0)
+    cursor = read_changes(roster, ChangeCursor())[0]
+    assert roster.record_report(create_busy_report(0, 1, request_count=3, step_count=2), 0)
+    assert not roster.routes.has_pending_changes()
+    roster.record_report(create_busy_report(0, 1, request_count=4, step_count=3), 0)
+    changes = read_changes(roster, cursor)[2]
+    assert (changes.routes, changes.loads) == ({}, {"h0:1": ((4, 400),)})
+    first, second = (roster.routes.read_changes(cursor)[2][0] for _ in range(2))
+    assert first is second
 
 
 def test_reader_of_another_roster_or_of_forgotten_removals_gets_a_snapshot():
-    roster = create_roster(MAX_REMOVED_COUNT + 2)
-    cursor = roster.cursor
-    assert create_roster(1).read_changes(cursor) == (True, [create_report(0)], [])
-    for index in range(MAX_REMOVED_COUNT + 1):
+    roster = create_roster(2 * MAX_REMOVED_COUNT)
+    cursor = read_changes(roster, ChangeCursor())[0]
+    _, is_snapshot, changes = read_changes(create_roster(1), cursor)
+    assert (is_snapshot, changes.routes) == (True, {"h0:1": create_report(0)})
+    for index in range(1, 2 * MAX_REMOVED_COUNT):
         roster.remove_host(f"h{index}:1")
-    assert roster.read_changes(cursor)[:2] == (True, [create_report(MAX_REMOVED_COUNT + 1)])
+        roster.routes.seal_batch()
+    _, is_snapshot, changes = read_changes(roster, cursor)
+    assert is_snapshot and len(changes.routes) == 1 + MAX_REMOVED_COUNT
+    assert list(filter(None, changes.routes.values())) == [create_report(0)]
+
+
+def test_readers_at_any_pace_get_the_routes_and_loads_of_the_roster():
+    generator, roster = random.Random(1), Roster()
+    readers = {share: (ChangeCursor(), {}, {}) for share in (0.5, 0.05, 0.002, 0.0005)}
+    snapshot_count = 0
+    for step_count in range(10_000):
+        index, version, request_count = (generator.randrange(count) for count in (30, 2, 3))
+        roster.record_report(create_busy_report(index, version, request_count, step_count), 0)
+        if generator.random() < 0.2:
+            roster.remove_host(generator.choice(list(roster.reports)))
+        for share, (cursor, routes, loads) in readers.items():
+            if generator.random() < share:
+                cursor, is_snapshot, changes = read_changes(roster, cursor)
+                snapshot_count += is_snapshot
+                routes, loads = routes | changes.routes, loads | changes.loads
+                readers[share] = cursor, routes, loads
+                assert {a: (route, loads[a]) for a, route in routes.items() if route} == {
+                    address: split_report(report) for address, report in roster.reports.items()
+                }
+    assert snapshot_count > len(readers)
 
 
 def test_only_hosts_that_missed_several_heartbeats_are_silent():
@@ -70,47 +120,3 @@ def test_remaining_hosts_of_a_reduced_fleet_keep_their_long_interval():
 )
 def test_first_origin_with_a_complete_roster_is_selected(summaries, expected_index):
     assert select_origin([item and RosterSummary(*item) for item in summaries]) == expected_index
-
-
-@pytest.mark.parametrize("versions", sorted(set(itertools.permutations([7, 7, 0]))))
-def test_session_deletion_wins_in_any_order(versions):
-    store = SessionStore()
-    for version in versions:
-        store.merge_record(SessionRecord("a", version, "", 0), now_seconds=0)
-    assert (store.get_record("a", 0).version, store.open_counts) == (0, {})
-
-
-def test_session_expires_by_its_age_at_creation_and_frees_its_entry():
-    store = SessionStore(max_session_count=1)
-    store.merge_record(SessionRecord("a", 7, "digest", age_seconds=50), now_seconds=1000)
-    with pytest.raises(LimitExceededError):
-        store.merge_record(SessionRecord("b", 7, "", 0), now_seconds=1000)
-    store.expire_sessions(max_age_seconds=60, now_seconds=1009)
-    assert store.get_record("a", 1009) == SessionRecord("a", 7, "digest", 59)
-    store.expire_sessions(max_age_seconds=60, now_seconds=1010)
-    assert (store.get_record("a", 1010), store.open_counts) == (None, {})
-    store.merge_record(SessionRecord("b", 7, "", 0), now_seconds=1010)
-
-
-def test_follower_gets_every_live_change_while_the_change_log_is_trimmed():
-    store, follower, cursor = SessionStore(), SessionStore(), ChangeCursor()
-    for now_seconds in range(300):
-        for index in range(100):
-            store.merge_record(SessionRecord(f"{now_seconds}-{index}", 7, "", 0), now_seconds)
-        store.merge_record(SessionRecord(f"{now_seconds - 3}-0", 0, "", 3), now_seconds)
-        store.expire_sessions(20, now_seconds)
-        changes = store.read_changes(cursor, now_seconds)
-        cursor = changes.cursor
-        for record in changes.records:
-            follower.merge_record(record, now_seconds)
-        follower.expire_sessions(20, now_seconds)
-        assert follower.open_counts == store.open_counts
-    assert not store.read_changes(ChangeCursor(), 300).has_more  # 30,300 changes fit in one page.
-
-
-@pytest.mark.parametrize(
-    "fields", [("a" * 500, 1, "", 0), ("a", -1, "", 0), ("a", 1, "", float("nan"))]
-)
-def test_invalid_session_record_is_refused(fields):
-    with pytest.raises(ProtocolError):
-        SessionStore().merge_record(SessionRecord(*fields), now_seconds=0)

@@ -10,15 +10,26 @@ from tests.support.cluster import wait_until_async
 from tests.support.http_api import open_http_api
 from weightcast.cli.status_display import render_status
 from weightcast.devtools.cluster.local import WEIGHTCAST_COMMAND
-from weightcast.fleet.messages import ChangeCursor, HostReport, RosterSummary, RosterUpdate
+from weightcast.fleet.messages import HostReport, RosterSummary, RosterUpdate
 from weightcast.fleet.status import summarize_fleet
 from weightcast.log.entry import ClusterSettings
-from weightcast.versions.state import HostState, ResidentVersion, WorkerState
+from weightcast.versions.state import (
+    HostState,
+    ResidentVersion,
+    VersionLoad,
+    VersionPhase,
+    WorkerCounters,
+    WorkerState,
+)
 
 
 def create_report(index, version, refusal_code="", zone=""):
     worker = WorkerState(
-        "worker:1", 3, 64, serving_version=version, abort_counts={"pin_timeout": 1}
+        "worker:1",
+        3,
+        64,
+        serving_version=version,
+        counters=WorkerCounters(abort_counts={"pin_timeout": 1}),
     )
     versions = (ResidentVersion(version, pin_count=6),)
     state = HostState(version, not refusal_code, refusal_code, 3, 10**9, versions, (worker, worker))
@@ -29,7 +40,7 @@ def test_two_thousand_workers_fit_on_one_screen_with_the_lagging_host_first():
     reports = [create_report(index, 20) for index in range(999)]
     reports.append(create_report(999, 15, "version_lag_exceeded", zone="[/red]\x1b[2J"))
     settings, summary = ClusterSettings("id", 60, 900), RosterSummary(1000, True)
-    update = RosterUpdate(ChangeCursor(), True, reports, [], summary, 20, settings, {20: 4})
+    update = RosterUpdate(reports, [], summary, 20, settings, {20: 4})
     output = io.StringIO()
     Console(file=output, width=100).print(render_status(summarize_fleet(update, [])))
     text = output.getvalue()
@@ -41,11 +52,12 @@ def test_two_thousand_workers_fit_on_one_screen_with_the_lagging_host_first():
 
 def test_errors_are_grouped_and_printed_as_text():
     error = "[link=a]no[/link] \x9b2J\u202e\nconfig.json"
-    worker = WorkerState("worker:1", serving_version=18, engine_error=error, loading_version=20)
+    loads = (VersionLoad(20, phase=VersionPhase.LOADING),)
+    worker = WorkerState("worker:1", serving_version=18, engine_error=error, loads=loads)
     state = HostState(20, True, "", workers=(worker,))
     reports = [HostReport(f"host{index}:7000", "", state) for index in range(1000)]
     settings, summary = ClusterSettings("id", 60, 900), RosterSummary(1000, True)
-    update = RosterUpdate(ChangeCursor(), True, reports, [], summary, 20, settings, {})
+    update = RosterUpdate(reports, [], summary, 20, settings, {})
     output = io.StringIO()
     Console(file=output, width=200).print(render_status(summarize_fleet(update, [])))
     text = output.getvalue()
@@ -80,6 +92,8 @@ async def test_status_and_metrics_describe_a_running_cluster(start_cluster):
             assert (
                 await api.read_metric("weightcast_agent_downloaded_bytes_total", agent) >= 400_000
             )
+        name = "weightcast_agent_origin_downloaded_bytes_total"
+        assert sum([await api.read_metric(name, agent) for agent in cluster.agents]) >= 400_000
         stream.response.close()
 
 

@@ -13,6 +13,7 @@ import pytest
 import torch
 from datasets import Dataset
 from peft import LoraConfig
+from safetensors.torch import load_file
 from transformers import AutoModelForCausalLM, HYV3Config, TrainerCallback
 from trl import AsyncGRPOConfig
 from trl.trainer.async_grpo_trainer import Rollout
@@ -20,6 +21,7 @@ from trl.trainer.async_grpo_trainer import Rollout
 import weightcast
 from examples.trl_cpu import enable_cpu_training
 from tests.support.cluster import wait_until
+from tests.support.quantization import write_quantized_model
 from tests.support.tiny_model import CONTEXT_LENGTH
 from weightcast.frameworks.trl import WeightcastGRPOTrainer, WeightcastRolloutLoop
 
@@ -240,6 +242,20 @@ def test_float32_module_is_not_cast_under_its_checkpoint_name(
     tensors = publisher.publish_async.call_args.args[0]
     float32_names = [name for name, tensor in tensors if tensor.dtype == torch.float32]
     assert float32_names == ["model.layers.1.mlp.expert_bias"]
+
+
+def test_publisher_with_quantization_publishes_a_quantized_model(
+    start_cluster, model_directory, tmp_path
+):
+    cluster = start_cluster(origin_count=1, agent_count=0, gateway_count=0)
+    publisher = weightcast.Publisher(quantization="int8-channel")
+    with publisher, mock.patch.object(publisher, "wait_for_fleet"):
+        options = {"publisher": publisher, "gateway_url": "http://127.0.0.1:1"}
+        publish_weights(create_trainer(model_directory, **options))
+    cluster.run_command("fetch", "1", tmp_path / "head").check_returncode()
+    expected = write_quantized_model(model_directory, tmp_path / "expected", "int8-channel")
+    tensors = [load_file(path / "model.safetensors") for path in (tmp_path / "head", expected)]
+    torch.testing.assert_close(*tensors, rtol=0, atol=0, check_dtype=False)
 
 
 def test_trainable_tokens_are_refused(start_cluster, model_directory):

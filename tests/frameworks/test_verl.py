@@ -1,6 +1,7 @@
 """verl's real manager, registry and workers, with two trainer ranks and two rollout hosts."""
 
 import contextlib
+import itertools
 from unittest import mock
 
 import pytest
@@ -11,6 +12,7 @@ from verl.workers.config import CheckpointEngineConfig
 
 import weightcast
 from tests.frameworks.verl_processes import (
+    DeltaServer,
     RolloutWorker,
     TrainerWorker,
     WorkerGroup,
@@ -19,11 +21,12 @@ from tests.frameworks.verl_processes import (
 )
 from tests.support.cluster import wait_until
 from weightcast.frameworks.verl import WeightcastCheckpointEngine
+from weightcast.frameworks.verl_shards import export_shards
 
 KEPT_NAME = "model.norm.weight"
 
 
-def create_config(agent, model_directory):
+def create_config(agent, model_directory, other_options):
     options = {
         "agent_directory": str(agent.data_directory),
         "allow_mixed_versions": True,
@@ -34,7 +37,7 @@ def create_config(agent, model_directory):
     return CheckpointEngineConfig(
         backend="weightcast",
         custom_backend_module="weightcast.frameworks.verl",
-        engine_kwargs={"weightcast": options},
+        engine_kwargs={"weightcast": options | other_options},
     )
 
 
@@ -45,11 +48,16 @@ def create_receiver(agent, **options):
     return engine.receive_weights(global_steps=7)
 
 
-def test_manager_delivers_each_sync_exactly(start_cluster, model_directory, tmp_path, monkeypatch):
+@pytest.mark.parametrize(
+    "options", [{}, {"shard_export": True, "keep_dtype": [], "wire_format": "delta_flush"}]
+)
+def test_manager_delivers_each_sync_exactly(
+    start_cluster, model_directory, tmp_path, monkeypatch, options
+):
     monkeypatch.setattr("verl.checkpoint_engine.base.ray.get", get_results)
     monkeypatch.setattr("verl.checkpoint_engine.base.RayWorkerGroup", WorkerGroup)
     cluster = start_cluster(workers_per_agent=0, gateway_count=0)
-    configs = [create_config(agent, model_directory) for agent in cluster.agents]
+    configs = [create_config(agent, model_directory, options) for agent in cluster.agents]
     model = AutoModelForCausalLM.from_pretrained(model_directory, dtype=torch.float32)
     expected_weights = []
     with contextlib.ExitStack() as stack:
@@ -73,7 +81,8 @@ def test_manager_delivers_each_sync_exactly(start_cluster, model_directory, tmp_
             manager.update_weights(global_steps)
             update_model(model)
             weights = {name: tensor.bfloat16() for name, tensor in model.state_dict().items()}
-            expected_weights.append(weights | {KEPT_NAME: model.state_dict()[KEPT_NAME].clone()})
+            kept_weights = {} if options else {KEPT_NAME: model.state_dict()[KEPT_NAME].clone()}
+            expected_weights.append(weights | kept_weights)
         manager.wait_for_weight_update()
 
         for group in rollouts:
@@ -85,6 +94,50 @@ def test_manager_delivers_each_sync_exactly(start_cluster, model_directory, tmp_
     cluster.run_command("fetch", "5", tmp_path / "head").check_returncode()
     fetched = AutoModelForCausalLM.from_pretrained(tmp_path / "head")
     assert torch.equal(fetched.lm_head.weight, expected_weights[-1]["lm_head.weight"])
+
+
+def test_flushes_have_only_the_changes_from_what_the_server_is_known_to_hold(start_cluster):
+    (agent,) = start_cluster(agent_count=1, workers_per_agent=0, gateway_count=0).agents
+    options = {"allow_mixed_versions": True, "wire_format": "delta_flush"}
+    engine = WeightcastCheckpointEngine(1 << 20, agent_directory=agent.data_directory, **options)
+    size, server, sync_ids = 3 << 19, DeltaServer(), itertools.count()
+    weights = {"a": torch.zeros(3, size // 3).bfloat16(), "b": torch.ones(8).bfloat16()}
+    weights |= {"c": torch.ones(8).bfloat16(), "counts": torch.arange(3)}
+    dense = [("dense", size), ("dense", 16), ("dense", 3)]
+
+    def run_sync():
+        engine.init_process_group(sync_id := str(next(sync_ids)))
+        publisher.publish(weights, {"sync_id": sync_id})
+        summaries = server.apply_flushes(engine.receive_weights())
+        torch.testing.assert_close(dict(server), weights, rtol=0, atol=0, equal_nan=True)
+        return summaries
+
+    with weightcast.Publisher() as publisher:
+        assert run_sync() == dense
+        engine.finalize()
+        weights["a"][:, -2:] += 1
+        weights["c"][3] = 0
+        assert run_sync() == [("indices", 6), ("indices", 1), dense[2]]
+        engine.finalize()
+        weights["b"][0] = torch.nan  # The loader would take it for an unchanged value.
+        assert run_sync() == [("indices", 0), *dense[1:]]
+        server["a"].fill_(7)  # This sync has failed on another rank, so `finalize` is not called.
+        assert run_sync() == dense
+        engine.finalize()
+        with mock.patch.object(engine._applied_pin, "is_valid", side_effect=[True, False]):
+            assert run_sync() == dense
+        engine.finalize()
+        engine._applied_pin.release()
+        assert run_sync() == dense
+
+
+def test_shard_export_refuses_what_it_would_change(tmp_path):
+    options = {"agent_directory": tmp_path, "allow_mixed_versions": True, "shard_export": True}
+    with pytest.raises(weightcast.ConfigurationError, match="keep_dtype='bias'"):
+        WeightcastCheckpointEngine(1 << 20, extra_files=tmp_path, keep_dtype="bias", **options)
+    for strategy, message in {"megatron": "needs FSDP", "fsdp2": "verl's quantization"}.items():
+        with pytest.raises(weightcast.ConfigurationError, match=message):
+            export_shards(mock.Mock(engine_config=mock.Mock(strategy=strategy)))
 
 
 async def test_receiver_ignores_the_same_step_of_an_earlier_job(start_cluster):

@@ -2,10 +2,12 @@
 
 import asyncio
 import inspect
+import json
 import multiprocessing
 import os
 from concurrent.futures import ProcessPoolExecutor
 from types import SimpleNamespace
+from unittest import mock
 
 import torch
 from torch.distributed.fsdp import fully_shard
@@ -13,7 +15,9 @@ from transformers import AutoModelForCausalLM
 from verl.checkpoint_engine import CheckpointEngineRegistry, CheckpointEngineWorker
 from verl.utils.import_utils import import_external_libs
 from verl.workers.config import RolloutConfig
+from verl.workers.engine.fsdp import transformer_impl
 from verl.workers.engine_workers import ActorRolloutRefWorker
+from verl.workers.rollout.sglang_rollout.delta_loader import apply_delta
 
 _worker = None  # The one of this process.
 
@@ -30,6 +34,8 @@ class TrainerWorker:
     update_weights = ActorRolloutRefWorker.update_weights
     execute_checkpoint_engine = ActorRolloutRefWorker.execute_checkpoint_engine
     is_param_offload_enabled = False
+    engine_config = SimpleNamespace(strategy="fsdp2")
+    _rollout_weight_quantizer = None
 
     def __init__(self, config, model_directory):
         torch.distributed.init_process_group(
@@ -52,11 +58,36 @@ class TrainerWorker:
     def get_per_tensor_param(self):
         return ((name, t.full_tensor()) for name, t in self.model.state_dict().items()), None
 
+    def get_per_tensor_param_shard(self):
+        engine = SimpleNamespace(module=self.model, _is_lora=False)
+        with mock.patch.object(transformer_impl, "get_device_id", lambda: "cpu"):
+            return transformer_impl.FSDPEngine.get_per_tensor_param_shard(engine)
+
     def train_step(self):
         update_model(self.model)
 
     def get_encoded_bytes(self):
         return self.checkpoint_engine._publisher.encoded_bytes
+
+
+class DeltaServer(dict):
+    """The tensors of a model that verl's SGLang loader updates."""
+
+    def apply_flushes(self, flushes):
+        """Return each flush's encoding and its number of values."""
+        summaries, last_flags = [], []
+        for flush, is_last in flushes:
+            apply_delta(self, flush)
+            spec = json.loads(bytes(dict(flush)["__delta_spec__"]))
+            counts = (item["val_end"] - item["val_start"] for item in spec["params"])
+            summaries.append((spec["encoding"], sum(counts)))
+            last_flags.append(is_last)
+        assert last_flags.index(True) == len(last_flags) - 1
+        return summaries
+
+    def load_weights(self, tensors):
+        for name, tensor in tensors:
+            self.setdefault(name, torch.zeros_like(tensor)).copy_(tensor)
 
 
 class RolloutWorker(CheckpointEngineWorker):
@@ -66,9 +97,14 @@ class RolloutWorker(CheckpointEngineWorker):
         server_adapter = SimpleNamespace(update_weights=self.store_weights)
         super().__init__(RolloutConfig(name="vllm", checkpoint_engine=config), None, server_adapter)
         self.received_weights = []
+        self.server = DeltaServer()
 
     async def store_weights(self, weights, global_steps, wire_format):
-        self.received_weights.append({name: tensor async for name, tensor in weights})
+        if wire_format == "named_tensors":
+            self.received_weights.append({name: tensor async for name, tensor in weights})
+            return
+        self.server.apply_flushes(weights)
+        self.received_weights.append({name: item.clone() for name, item in self.server.items()})
 
     def get_received_weights(self):
         return self.received_weights

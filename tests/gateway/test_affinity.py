@@ -1,6 +1,6 @@
 """Which worker a session, a group or a long prompt gets."""
 
-from collections import Counter
+from collections import Counter, defaultdict
 
 import pytest
 
@@ -17,16 +17,16 @@ LONG_PROMPT = "a" * 2000
 
 
 class Gateway:
-    def __init__(self, addresses=ADDRESSES, shared_state=None):
-        self.table = WorkerTable(seed=0, shared_state=shared_state)
+    def __init__(self, addresses=ADDRESSES, shared_state=None, zone=""):
+        self.table = WorkerTable(seed=0, shared_state=shared_state, zone=zone)
         self.router = AffinityRouter(self.table)
         for address in addresses:
             self.report_worker(address)
 
-    def report_worker(self, address, version=1):
+    def report_worker(self, address, version=1, zone=""):
         workers = (WorkerState(address, capacity=100, serving_version=version),)
         state = HostState(version, True, "", versions=(ResidentVersion(version),), workers=workers)
-        self.table.update_host(address, HostReport(address, "", state))
+        self.table.update_host(address, HostReport(address, zone, state))
 
     def route_request(self, prompt="a", session_id=None, group_id="", is_running=False):
         request = CompletionRequest(prompt=prompt, max_tokens=1, group_id=group_id)
@@ -99,3 +99,26 @@ def test_conversations_return_through_any_process_of_a_gateway(processes):
 def test_processes_of_a_gateway_see_each_others_load_at_once(processes):
     (address,) = {processes[0].route_request(group_id="a", is_running=True) for _ in range(50)}
     assert address not in {processes[1].route_request(is_running=True) for _ in range(300)}
+
+
+def test_session_and_prefix_return_to_their_zone_once_it_has_a_worker():
+    gateway, requests = Gateway(zone="near"), [{"session_id": "s"}, {"prompt": LONG_PROMPT}]
+    assert {gateway.route_request(**fields) for fields in requests} <= set(ADDRESSES)
+    gateway.report_worker("local", zone="near")
+    assert {gateway.route_request(**fields) for fields in requests} == {"local"}
+
+
+def test_a_cold_adapter_keeps_to_few_workers_and_a_hot_one_spreads():
+    gateway, counts, workers = Gateway(), Counter(), defaultdict(set)
+    for index in range(400):
+        model = "hot" if index % 2 else f"cold{index % 100}"
+        counts[model] += 1
+        request = CompletionRequest(prompt="a", max_tokens=1, model=model)
+        worker = gateway.router.choose_worker(
+            compute_affinity_keys(request, None, counts[model]), 1
+        )
+        gateway.table.set_own_count(worker, worker.own_count + 1)
+        workers[model].add(worker)
+    assert len(workers.pop("hot")) >= 12
+    assert sum(map(len, workers.values())) <= 1.2 * len(workers)
+    assert max(item.own_count for item in gateway.table.workers_by_position.values()) <= 1.5 * 25

@@ -31,10 +31,16 @@ class ScriptedServer:
         with socket.create_server(("127.0.0.1", 0)) as listener:
             self.address = f"127.0.0.1:{listener.getsockname()[1]}"
         config = load_config(self.address, fleet_token="t" * 16, api_key=API_KEY)
-        self.api = ApiServer(config, self._start_generation, **options)
+        self.api = ApiServer(config, self, **options)
         self.trajectories = asyncio.Queue()
 
-    async def _start_generation(self, trajectory, headers):
+    async def list_models(self):
+        return ["default"]
+
+    async def resolve_model(self, name, session_id):
+        return "default"
+
+    async def start_generation(self, trajectory, headers):
         trajectory.set_source(1, "ab" * 32, {"engine": "scripted"})
         self.trajectories.put_nowait(trajectory)
         return lambda: None
@@ -121,6 +127,28 @@ async def test_short_timeout_of_the_openai_client_ends_the_request_without_a_rep
         assert server.trajectories.qsize() == 1
         pinned_trajectory.finish("length", 1)
         assert (await pinned_task).weight_version == 1
+
+
+@pytest.mark.parametrize("max_retries", [0, 1])
+async def test_behind_a_proxy_only_the_clients_setting_prevents_a_repetition(
+    monkeypatch, max_retries
+):
+    monkeypatch.setattr(connections, "INTERIM_RESPONSE_INTERVAL_SECONDS", 0.05)
+    monkeypatch.setattr(connections, "_CONTINUE_RESPONSE", b"")  # As if a proxy dropped it.
+    server = ScriptedServer()
+    async with (
+        server.api.listen(server.address),
+        server.create_client(timeout=2, max_retries=max_retries) as client,
+    ):
+        with pytest.raises(openai.APITimeoutError):
+            await client.chat.completions.create(model="m", messages=MESSAGES)
+    assert server.trajectories.qsize() == 1 + max_retries
+
+
+async def test_models_route_names_the_model_that_runs(server):
+    async with server.create_client() as client:
+        assert [model.id async for model in client.models.list()] == ["default"]
+        assert (await client.models.retrieve("reward-model")).id == "default"
 
 
 async def test_reader_that_frees_only_the_kernels_buffer_is_not_reset(monkeypatch):

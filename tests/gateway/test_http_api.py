@@ -9,6 +9,7 @@ import openai
 import pytest
 
 import weightcast
+from tests.support.cluster import wait_until_async
 from tests.support.http_api import compute_tokens, get_token_ids, open_http_api, publish_version
 from weightcast.api.requests import MAX_BODY_BYTES
 from weightcast.api.responses import assemble_stream
@@ -63,7 +64,7 @@ async def test_completion_and_stream_match_the_specification(api, server):
     body = {"prompt": "héllo", "max_tokens": 3000, "seed": 7, "model": "any"}
     expected = compute_expected_tokens("héllo", 3000, seed=7)
     status, response = await api.complete(server, **body)
-    assert (status, response["weight_version"], response["model"]) == (200, 1, "any")
+    assert (status, response["weight_version"], response["model"]) == (200, 1, "default")
     assert response["choices"][0]["token_ids"] == expected
     assert response["usage"]["completion_tokens"] == 3000
     stream = await api.open_stream(server, **body)
@@ -219,12 +220,24 @@ async def test_neutral_fields_and_sampling_options_are_accepted(api):
         ({"params": {"weight_version": 3}}, "weight_version"),
         ({"headers": {"X-Weightcast-Min-Version": "3"}}, "min-version"),
         ({"data": b"3"}, "JSON object"),
+        ({"json": {"lifetime_seconds": 0}}, "lifetime_seconds"),
+        ({"json": {"lifetime_seconds": 1e300}}, "exceeds max_pin_seconds=900"),
     ],
 )
 async def test_session_is_not_created_on_another_version_than_requested(api, options, name):
     status, response = await api.call("POST", "/v1/sessions", **options)
     assert status == 400
     assert name in response["error"]["message"]
+
+
+async def test_session_ends_after_the_lifetime_that_it_asked_for(api):
+    _, session = await api.call("POST", "/v1/sessions", json={"lifetime_seconds": 0.5})
+    assert session["expires_in_seconds"] <= 0.5
+
+    async def is_expired():
+        return (await api.complete(session_id=session["session_id"], prompt="a"))[0] == 410
+
+    await wait_until_async(is_expired)
 
 
 async def test_every_outcome_has_a_series_before_it_occurs(api, server):

@@ -1,7 +1,10 @@
 """A real dispatcher and worker in one process, with a scripted engine and a faulty network."""
 
 import asyncio
-from contextlib import AsyncExitStack, suppress
+import math
+import socket
+from contextlib import AsyncExitStack, contextmanager, suppress
+from unittest.mock import Mock
 
 import pytest
 from openai.types import Completion
@@ -27,7 +30,8 @@ from weightcast.errors import (
     RequestAbortedError,
     RequestRefusedError,
 )
-from weightcast.fleet.messages import HostReport
+from weightcast.fleet.messages import HostReport, VersionPlacement
+from weightcast.gateway import host_probe, worker_link
 from weightcast.gateway.dispatcher import MAX_FAILURES_WITHOUT_PROGRESS, Dispatcher
 from weightcast.gateway.limits import RoutingLimits
 from weightcast.gateway.placement import PlacementQueries
@@ -98,6 +102,7 @@ class Fleet:
         limits = RoutingLimits(2, worker_timeout_seconds=2, admission_timeout_seconds=30)
         self.dispatcher = Dispatcher(CONFIG, [], limits)
         self.dispatcher.view.cluster_id = "cluster"
+        self.dispatcher.view.run = asyncio.Event().wait  # It has no origins.
 
     async def start_request(self, **body):
         trajectory = Trajectory(parse_completion_request(body))
@@ -113,7 +118,7 @@ async def fleet(tmp_path):
     async with AsyncExitStack() as stack:
         await install_version(await stack.enter_async_context(open_host(tmp_path)), 1)
         executor = Executor(tmp_path, fleet.engine, address)
-        worker_task = asyncio.create_task(serve_worker(CONFIG, address, executor, 0, stop))
+        worker_task = asyncio.create_task(serve_worker(CONFIG, address, [executor], 0, stop))
         await wait_for_serving_version(executor, 1)
         proxy_server = await asyncio.start_server(
             fleet.proxy.handle_connection, *parse_address(proxy_address)
@@ -146,6 +151,80 @@ async def test_link_fault_repeats_and_loses_nothing(fleet, direction, fault):
     assert list(first.token_ids) == list(range(len(first.token_ids)))
     resumed = [request for request in fleet.engine.requests if request.prompt == "a"][-1]
     assert (resumed.version, resumed.pin_age_seconds > 0) == (1, True)
+
+
+@contextmanager
+def listen_without_answering():
+    """Yield the address of a port like a paused process's: the kernel accepts connections."""
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        yield f"127.0.0.1:{listener.getsockname()[1]}"
+
+
+async def silence_worker(fleet):
+    """Start a request, and then drop the worker's messages on its link."""
+    fleet.dispatcher.links.worker_timeout_seconds = 4
+    trajectory = await fleet.start_request(prompt="a", max_tokens=1_000_000, stream=True)
+    await trajectory.wait_until_readable()
+    fleet.proxy.faults["to_gateway"] = "drop"
+
+
+def get_only_worker(fleet):
+    (worker,) = fleet.dispatcher.table.workers_by_position.values()
+    return worker
+
+
+@pytest.mark.parametrize(
+    ("fault", "expected_seconds"),
+    [("blocked_worker", 4), ("hidden_agent", 4), ("paused_host", 2), ("partition", 2)],
+)
+async def test_silent_worker_is_left_sooner_only_if_its_host_is_silent(
+    fleet, monkeypatch, fault, expected_seconds
+):
+    async def reach_agent(*_):
+        return Mock() if fault == "blocked_worker" else await asyncio.Event().wait()
+
+    async def probe_port(address):
+        is_hidden = fault == "partition" or (fault, address) == ("hidden_agent", "host")
+        return await asyncio.Event().wait() if is_hidden else True
+
+    monkeypatch.setattr(host_probe, "dial", reach_agent)
+    monkeypatch.setattr(host_probe, "probe_port", probe_port)
+    await silence_worker(fleet)
+    error = await wait_until_async(lambda: fleet.dispatcher.links.last_connection_error)
+    assert error.endswith(f"no answer for {expected_seconds} s")
+
+
+@pytest.mark.parametrize("can_resume", [True, False])
+async def test_request_that_cannot_move_stays_on_a_silent_host_for_the_whole_timeout(
+    fleet, can_resume
+):
+    fleet.engine.can_resume = lambda request: can_resume
+    errors, link = [], fleet.dispatcher.links.get_link(get_only_worker(fleet))
+    end_attempt = link._end_attempt
+    link._end_attempt = lambda i, error: errors.append(error) or end_attempt(i, error)
+    with listen_without_answering() as get_only_worker(fleet).host_address:
+        await silence_worker(fleet)
+        await wait_until_async(lambda: errors)
+    assert str(errors[0]).endswith(f"no answer for {2 if can_resume else 4} s")
+
+
+async def test_silent_host_causes_a_ping_on_every_link(fleet, monkeypatch):
+    """Otherwise a request could stall on one host of a lost zone after another, and be aborted."""
+    monkeypatch.setattr(worker_link, "KEEPALIVE_SECONDS", math.inf)
+    await (await fleet.start_request(prompt="a", max_tokens=1)).read_all()
+    fleet.proxy.faults["to_gateway"] = "drop"
+    fleet.dispatcher.links.suspect_host("another host")
+    await wait_until_async(lambda: fleet.dispatcher.links.last_connection_error)
+
+
+async def test_idle_link_beyond_the_spare_ones_is_closed_and_dialed_again(fleet, monkeypatch):
+    monkeypatch.setattr(worker_link, "MAX_SPARE_LINK_COUNT", 0)
+    monkeypatch.setattr(worker_link, "MAX_IDLE_SECONDS", 0.25)
+    for _ in range(2):
+        trajectory = await fleet.start_request(prompt="a", max_tokens=300)
+        assert (await trajectory.read_all()).token_ids == list(range(300))
+        await wait_until_async(lambda: not fleet.dispatcher.links.has_connection)
+    assert (len(fleet.engine.requests), fleet.dispatcher.table.admitting_count) == (2, 1)
 
 
 async def test_running_stream_follows_the_batch_interval(fleet, monkeypatch):
@@ -312,8 +391,10 @@ async def test_abort_names_a_load_error_of_an_earlier_round(fleet, monkeypatch):
     trajectory = await fleet.start_request(prompt="a", abort_code="version_unavailable")
     await wait_until_async(lambda: len(fleet.engine.requests) > 1)
     monkeypatch.setattr(WorkerTable, "choose_worker", lambda *_, **__: None)
-    monkeypatch.setattr(PlacementQueries, "request_holder", lambda *_: "no slot")
-    with pytest.raises(RequestAbortedError, match="no slot; last error: "):
+    monkeypatch.setattr(
+        PlacementQueries, "request_holder", lambda *_: VersionPlacement("no archive")
+    )
+    with pytest.raises(RequestAbortedError, match="no archive; last error: "):
         await trajectory.read_all()
 
 

@@ -166,8 +166,12 @@ async def test_version_is_reloaded_from_the_archive_for_a_caller(start_api):
     assert token_ids + get_token_ids([response]) == compute_tokens(1, "a", len(token_ids) + 20)
 
 
-async def test_one_host_aborts_explicitly_when_it_has_no_slot(start_api):
-    api = await start_api(agent_count=1, agent_arguments=["--max-resident-versions", "2"])
+async def test_host_with_two_slots_continues_a_gateways_request_until_its_pin_expires(start_api):
+    api = await start_api(
+        agent_count=1,
+        agent_arguments=["--max-resident-versions", "2"],
+        init_arguments=["--max-pin-seconds", "12"],
+    )
     worker, config = api.cluster.workers[0], api.cluster.config
     direct_task = asyncio.create_task(
         api.complete(worker, prompt="a", max_tokens=ENDLESS_TOKEN_COUNT)
@@ -180,11 +184,12 @@ async def test_one_host_aborts_explicitly_when_it_has_no_slot(start_api):
         await api.wait_for_metric("weightcast_worker_active_requests", 2, worker)
         for version in (2, 3):
             await api.publish(version)
+        status, response = await direct_task
+        await api.wait_for_metric("weightcast_worker_active_requests", 1, worker)
         with pytest.raises(openai.APIError) as raised:
             async for chunk in stream:
                 assert (chunk.weight_version, chunk.choices[0].finish_reason) == (1, None)
-    assert raised.value.code == "version_unavailable"
-    status, response = await direct_task
+    assert raised.value.code == "pin_timeout"
     assert (status, response["error"]["code"]) == (410, "version_evicted")
 
 
@@ -388,3 +393,25 @@ async def test_group_beyond_a_workers_capacity_waits_and_is_cancelled_whole(star
         assert (refusal.status, refusal.headers["Retry-After"]) == (503, "1")
     stream.response.close()
     await api.wait_for_metric("weightcast_worker_active_requests", 0, worker)
+
+
+async def test_gateway_and_client_leave_their_zone_only_when_its_host_hangs(start_api):
+    api = await start_api(
+        agent_count=2, workers_per_agent=2, zone_count=2, gateway_arguments=["--zone", "zone1"]
+    )
+    agent = api.cluster.agents[1]
+    workers = api.cluster.get_agent_workers(agent)
+    async with weightcast.Client(zone="zone1") as client:
+        worker_ids = {(await client.generate("a", max_tokens=1)).worker_id for _ in range(10)}
+    for _ in range(10):
+        worker_ids.add((await api.complete(prompt="a", max_tokens=1))[1]["worker_id"])
+    assert worker_ids <= {worker.address for worker in workers}
+    stream = await api.open_stream(prompt="a", max_tokens=ENDLESS_TOKEN_COUNT)
+    await stream.read(1)
+    for process in (agent, *workers):
+        process.pause()
+    await check_stream_continues(stream, 1, "a", added_count=200)
+    await api.wait_for_metric("weightcast_gateway_zone_workers", 0)
+    for process in (agent, *workers):
+        process.resume()
+    await api.wait_for_metric("weightcast_gateway_zone_workers", 2)

@@ -127,11 +127,17 @@ def test_resume_token_of_format_1_opens(body, seed):
     assert trajectory.request.seed == seed
 
 
-def test_resume_token_of_format_2_opens():
-    token = (
+@pytest.mark.parametrize(
+    "token",
+    [
         "AgAFAAAAAAAAAAIAAADPbsRChzfKUR8dcTjjBgUrPsovxMCTxeYnqIRAq6urq6urq6urq6urq6urq6urq6urq6ur"
-        "q6urq6urq6sHAAAAAAAAANu8QWtL3Pfd1yzpcYECyadcozOg"
-    )
+        "q6urq6urq6sHAAAAAAAAANu8QWtL3Pfd1yzpcYECyadcozOg",
+        "AwAFAAAAAAAAAAIAAADPbsRChzfKUXANcjrkK8jDwa-8lXd9Gd4AnslAq6urq6urq6urq6urq6urq6urq6urq6ur"
+        "q6urq6urq6sHAAAAAAAAAHxQQ2sAAAAAAAAAAAA-mJ3WMwPNvqs1c0zdBsOH",
+    ],
+    ids=["format_2", "format_3"],
+)
+def test_resume_token_of_format_2_or_3_opens(token):
     trajectory = create_trajectory(add_resume(BODY, {"resume_token": token}, [1, 2]))
     assert (trajectory.pin.version, trajectory.pin.digest) == (5, DIGEST)
 

@@ -8,11 +8,8 @@ from types import SimpleNamespace
 
 import pytest
 
-from tests.agent import test_deferred_update as deferral
 from tests.broadcast import test_schedule_fleet as fleet_model
 from tests.broadcast.test_schedule_fleet import each_update  # noqa: F401
-from tests.fleet import test_engine_planner
-from tests.fleet.test_unreachable_holders import create_outages
 from tests.support.cluster import wait_until_async
 from tests.support.host import (
     create_files,
@@ -21,43 +18,20 @@ from tests.support.host import (
     open_admission,
     open_host,
     run_executor,
-    wait_for_serving_version,
 )
 from tests.versions.test_slots import run_on_small_tmpfs
 from tests.worker.test_executor_slow_engine import (
-    GatedEngine,
     create_ungated_engine,
     fail_second_version,
-    start_request,
 )
 from weightcast.broadcast import download
 from weightcast.broadcast.state.transfer import Transfer
 from weightcast.config import MIB
-from weightcast.engines.standin import StandinEngine
-from weightcast.fleet import timing
 from weightcast.system import available_memory
-from weightcast.versions.local import LocalVersions
 
 
 def expect_failure(reason: str):
     return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
-
-
-@expect_failure("the agent polls for changes of a slot")
-async def test_no_token_comes_from_changed_slot_bytes(tmp_path):
-    async with open_host(tmp_path) as host, run_executor(tmp_path, StandinEngine(0.0)) as executor:
-        await install_version(host, 1)
-        await wait_for_serving_version(executor, 1)
-        _, expected = start_request(executor, 5)
-        await expected.wait_for_outcome()
-        # The host's monitor does not run, as between two of its checks.
-        path = tmp_path / "versions/1/files/model.safetensors"
-        path.chmod(0o600)
-        with path.open("r+b") as file:
-            file.write(create_files(2)["model.safetensors"])
-        _, sink = start_request(executor, 5)
-        await sink.wait_for_outcome()
-    assert sink.token_ids in ([], expected.token_ids)
 
 
 @expect_failure("nothing trustworthy says which version the previous worker had admitted")
@@ -72,26 +46,6 @@ async def test_restarted_host_serves_the_previous_version_while_the_head_fails(t
         open_admission(host)
         await wait_until_async(lambda: len(engine.loaded_versions) >= 3)
         assert executor.get_refusal() is None
-
-
-@expect_failure("a first load has no earlier duration to be compared with")
-async def test_hung_first_load_is_abandoned_for_a_newer_version(tmp_path, monkeypatch):
-    monkeypatch.setattr(timing, "MIN_LATE_LOAD_SECONDS", 0.0)
-    engine = GatedEngine()
-    async with open_host(tmp_path) as host, run_executor(tmp_path, engine):
-        await install_version(host, 1)
-        await wait_until_async(lambda: 1 in engine.models)
-        await install_version(host, 2)
-        await asyncio.sleep(1.0)
-        assert 2 in engine.models
-
-
-@expect_failure("the host defers no download that another process may be waiting for")
-async def test_slow_load_evicts_no_retained_version_beside_a_process_with_pins(tmp_path):
-    with LocalVersions(tmp_path):
-        await deferral.test_download_waits_for_the_load_instead_of_evicting_a_retained_version(
-            tmp_path, local_client_count=1
-        )
 
 
 @expect_failure("a stalled write could later change the slot's next version")
@@ -164,10 +118,3 @@ def test_an_origin_uploads_at_most_four_copies_when_roots_relay_nothing():
         fleet.run_update()
         upload_counts += (origin.upload_count for origin in fleet.origins)
     assert max(upload_counts) / fleet_model.CHUNK_COUNT <= 4
-
-
-@expect_failure("the unreachable keeper counts, and one worker must serve new requests")
-def test_request_continues_if_one_of_two_workers_is_an_unreachable_keeper():
-    fleet = test_engine_planner.Fleet((1, 0), (test_engine_planner.HEAD_VERSION, 0))
-    fleet.run(20.0, [1], outages=create_outages(list(fleet.workers)[:1], 1))
-    assert fleet.start_times

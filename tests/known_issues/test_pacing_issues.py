@@ -1,4 +1,4 @@
-"""Open bugs of pacing. The README lists them under "Known issues"."""
+"""Open bugs of pacing. docs/known-issues.md lists them."""
 
 import pytest
 

@@ -8,15 +8,9 @@ import sqlite3
 import msgspec
 import pytest
 
-from tests.log.test_abandoned_log import (
-    append_everywhere,
-    replace_directory,
-    restore_backup,
-    start_origins,
-    stop_origins,
-)
 from tests.support.cluster import wait_until_async
-from tests.support.log_origins import Appender, run_log_origins
+from tests.support.log_origins import Appender, run_log_origins, start_origins, stop_origins
+from tests.support.restore import roll_back_in_place
 from weightcast.errors import (
     AuthenticationError,
     ConfigurationError,
@@ -42,27 +36,8 @@ async def origins(tmp_path):
         yield running
 
 
-async def test_epoch_that_a_restore_has_reassigned_stays_fenced_after_a_restart(origins):
-    await restore_backup(origins)
-    survivor = await append_everywhere(origins)
-    await stop_origins(origins, 0, 1, 2)
-    for index in range(3):
-        replace_directory(origins, index, "backup")
-    await start_origins(origins, 0, 1, 2)
-    successor = await append_everywhere(origins)
-    assert successor.epoch == survivor.epoch
-    for index in range(3):
-        await origins.stop_origin(index, erase_data=True)
-        await start_origins(origins, index)
-    await stop_origins(origins, 0, 1, 2)
-    await start_origins(origins, 0, 1, 2)
-    with pytest.raises(PublisherFencedError, match="since a restore"):
-        await survivor.append("survivor")
-    assert (await successor.append("successor")).version == 2
-
-
 async def test_grant_of_a_minority_to_another_publisher_fences_none(origins):
-    rival = messages.AcquireEpoch("cluster", 1, "rival")
+    rival = messages.AcquireEpoch("cluster", 1)
     await origins.connect()[0].call(rival, messages.Vote, timeout_seconds=60)
     await stop_origins(origins, 0)
     appender = await Appender(origins).take_over()
@@ -140,26 +115,23 @@ async def test_origins_complete_an_entry_whose_outcome_was_unknown(origins):
 
 @pytest.mark.parametrize("request_type", [messages.Prepare, messages.Accept, messages.Commit])
 async def test_append_during_a_restore_adds_no_lost_entry(origins, monkeypatch, request_type):
-    async def copy_directories(sources, destinations):
-        for index in range(3):
-            await origins.stop_origin(index)
-        for index, (source, destination) in enumerate(zip(sources, destinations, strict=True)):
-            shutil.rmtree(destination, ignore_errors=True)
-            shutil.copytree(source, destination)
-            await origins.start_origin(index)
-        await wait_until_async(lambda: all(s.is_active for s in origins.services.values()))
+    async def copy_directories(copy, sources, destinations):
+        await stop_origins(origins, 0, 1, 2)
+        for source, destination in zip(sources, destinations, strict=True):
+            copy(source, destination)
+        await start_origins(origins, 0, 1, 2)
 
     async def restore_before_round(execution, action):
         if isinstance(action.request, request_type):
             monkeypatch.undo()
             origins.indexes_without_content = {0, 1, 2}
-            await copy_directories(backups, origins.directories)
+            await copy_directories(roll_back_in_place, backups, origins.directories)
             await appender.client.read_head()  # It reconnects.
         return await run_round(execution, action)
 
     appender = await Appender(origins).take_over()
     backups = [directory.with_suffix(".backup") for directory in origins.directories]
-    await copy_directories(origins.directories, backups)
+    await copy_directories(shutil.copytree, origins.directories, backups)
     if request_type is not messages.Commit:
         await appender.append("parent")
     if request_type is messages.Prepare:
@@ -192,9 +164,12 @@ async def test_append_without_a_majority_names_the_unreachable_origins(origins):
 async def test_long_log_with_the_largest_metadata_is_recovered_and_read_in_pages(origins):
     appender = await Appender(origins).take_over()
     metadata = {"rewards": [0.0] * (MAX_METADATA_BYTES // 4 - 4)}  # The largest in MessagePack.
-    entry_count = messages.MAX_PAGE_ENTRY_COUNT + 3
+    entry_count = messages.MAX_PAGE_BYTES // len(msgspec.msgpack.encode(metadata)) + 3
     entries = [await appender.append(f"r{index}", metadata) for index in range(entry_count)]
-    assert len(msgspec.msgpack.encode(entries[:-3])) < MAX_FRAME_SIZE // 2
+    request = messages.ReadEntries("cluster", 1, entry_count)
+    page = await origins.connect()[1].call(request, messages.EntryPage, timeout_seconds=60)
+    assert len(msgspec.msgpack.encode(page)) < messages.MAX_PAGE_BYTES < MAX_FRAME_SIZE // 2
+    assert entry_count - 4 <= len(page.entries) < entry_count
     await origins.stop_origin(0, erase_data=True)
     service = await origins.start_origin(0)
     await wait_until_async(lambda: service.is_active)

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from tests.support.cluster import wait_until_async
 from tests.support.log_origins import Appender, LogOrigins, run_log_origins
+from tests.support.restore import roll_back_in_place
 from weightcast.agent.log_follower import LogDivergedError, LogFollower
 from weightcast.errors import AuthenticationError, PublishOutcomeUnknownError
 from weightcast.log.driver import MIN_ROUND_TIMEOUT_SECONDS
@@ -140,7 +141,7 @@ async def test_lease_that_was_released_while_an_origin_was_stopped_does_not_retu
         await appender.append_until(1)
         async with run_host(origins) as host:
             await host.serve_version(1)
-            await wait_until_async(lambda: origins.services[0].lease_count)
+            await wait_until_async(lambda: origins.services[0].leases.lease_count)
             await origins.stop_origin(0)
         await appender.append_until(5)
 
@@ -188,8 +189,7 @@ def back_up_directory(directory: Path) -> None:
 
 
 def restore_directory(directory: Path) -> None:
-    shutil.rmtree(directory)
-    shutil.copytree(directory.with_suffix(".backup"), directory)
+    roll_back_in_place(directory.with_suffix(".backup"), directory)
 
 
 @pytest.mark.parametrize("new_head_version", [1, 2, 3, 4])
@@ -199,10 +199,10 @@ async def test_restored_log_stops_the_follower_and_grants_it_no_lease(
     """The host has version 2. The new log is behind it, level with it, or one or two ahead."""
     may_dial, dial = asyncio.Event(), persistent.dial
 
-    async def dial_when_permitted(address, config, role, router):
+    async def dial_when_permitted(address, config, role, *arguments):
         if role is Role.FLEET:
             await may_dial.wait()
-        return await dial(address, config, role, router)
+        return await dial(address, config, role, *arguments)
 
     async with run_log_origins(tmp_path, lease_seconds=1) as origins:
         await (await Appender(origins).take_over()).append_until(1)
@@ -219,7 +219,7 @@ async def test_restored_log_stops_the_follower_and_grants_it_no_lease(
         await wait_until_async(host.get_refusal_code)
         admission_count = len(host.admissions)
         may_dial.set()
-        with pytest.raises(LogDivergedError, match="has lost version=2"):
+        with pytest.raises(LogDivergedError, match=r"has lost version 2.*weightcast restore"):
             await asyncio.wait_for(task, 60)
         assert host.head_versions == [2]
         assert host.admissions[admission_count:] == [(0.0, "not_ready")]

@@ -150,7 +150,7 @@ async def test_empty_origin_recovers_a_long_log_in_bounded_memory(origins):
         tracemalloc.stop()
 
     assert current_bytes < 12 * MIB
-    assert peak_bytes < 40 * MIB  # Pages of 4 MiB, in the three origins and their connections.
+    assert peak_bytes < 40 * MIB  # Pages of 2 MiB, in the three origins and their connections.
     await origins.stop_origin(0)
     with contextlib.closing(LogStorage(origins.directories[0])) as storage:
         assert storage.read_entries(range(1, LONG_LOG_LENGTH + 1)) == entries
@@ -171,12 +171,3 @@ async def test_entry_that_becomes_corrupt_on_disk_is_replaced_by_a_peers_copy(or
     await wait_until_async(lambda: database.execute(query).fetchone()[0] > 1)
     page = await connection.call(request, EntryPage, timeout_seconds=30)
     assert list(page.entries) == entries[:10]
-
-
-def test_epoch_list_includes_evicted_entries():
-    replica = create_replica()
-    for index, epoch in enumerate([5, 5, 7, 9]):
-        entry = create_entry(replica.head, str(index))
-        replica.learn_entry(msgspec.structs.replace(entry, publisher_epoch=epoch))
-    replica.evict_entries(3)
-    assert replica.handle_request(messages.ReadEpochs("cluster")).epochs == (5, 7, 9)

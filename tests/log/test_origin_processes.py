@@ -11,6 +11,7 @@ import pytest
 import weightcast
 from tests.support.cluster import wait_until
 from tests.support.operations import send_request
+from tests.support.restore import restore_cluster
 from weightcast.devtools.cluster.local import LocalCluster
 from weightcast.devtools.cluster.process import ServerProcess
 from weightcast.log.storage import LOG_FILE_NAME
@@ -130,8 +131,8 @@ def test_corrupt_log_is_set_aside_and_recovered(start_origins):
     assert read_versions(cluster) == expected
 
 
-def test_loss_of_a_majority_needs_an_explicit_override(start_origins):
-    cluster = start_origins()
+def test_loss_of_a_majority_needs_a_restore(start_origins, tmp_path):
+    cluster = start_origins(init_arguments=["--lease-seconds=1"])
     expected = [publish_step(1)]
     wait_for_health(cluster.origins[0], "ok head_version=1")
     for origin in cluster.origins[1:]:
@@ -139,10 +140,11 @@ def test_loss_of_a_majority_needs_an_explicit_override(start_origins):
     for origin in cluster.origins[1:]:
         origin.restart(erase_data=True)
     wait_for_health(cluster.origins[1], "2 of 3 origins have lost their log")
-    assert_fails(cluster, ["init"], "--accept-data-loss")
-    result = cluster.run_command("init", "--accept-data-loss")
-    assert result.returncode == 0 and "warning" in result.stderr
-    assert read_versions(cluster) == expected
+    assert_fails(cluster, ["init"], "weightcast restore")
+    assert_fails(cluster, ["init", "--accept-data-loss"], "weightcast restore")
+    assert cluster.origins[0].terminate() == 0
+    restore_cluster(cluster, shutil.move(cluster.origins[0].data_directory, tmp_path), 5)
+    assert read_versions(cluster) == [*expected, expected[0] | {"version": 5}]
 
 
 def test_publish_and_read_continue_while_an_origin_is_paused(start_origins):

@@ -1,7 +1,6 @@
 """The recovery rule as events and expected actions, for cases beyond the model check's bounds."""
 
 import pytest
-from msgspec.structs import replace
 
 from tests.support.log_scenarios import create_log
 from weightcast.log.entry import ClusterSettings
@@ -55,20 +54,6 @@ def test_two_active_peers_are_not_enough(third_state):
     _, operation = start_recovery()
     states = {1: create_state("peer1", True), 2: create_state("peer2", True), 3: third_state}
     assert isinstance(operation.send(states), Backoff)
-
-
-def test_entry_that_a_later_process_has_learned_proves_no_restore():
-    acceptor = AcceptorState(SETTINGS, recovery_incarnations=tuple("abcde"))
-    replica = Replica(5, "self", acceptor, [], lambda: 0.0, lambda _: True)
-    replica.learn_entry(ENTRIES[0])  # As from the archive, before recovery.
-    later_acceptor = AcceptorState(SETTINGS, recovery_incarnations=tuple("vwxyz"))
-    states = {index: create_state(f"peer{index}", is_active=False) for index in (1, 2, 3)}
-    states[4] = ReplicaState("v", True, 5, later_acceptor, EntryPage(0, ()), ())
-    states |= {i: replace(states[i], page=EntryPage(1, ()), head=ENTRIES[0]) for i in (1, 2, 3)}
-    next(operation := Recovery(replica, own_index=0).recover_state())
-    operation.send(states)
-    with pytest.raises(StopIteration):
-        operation.send(states)
 
 
 def test_recovery_starts_again_if_a_peer_restarts_between_the_two_reads():

@@ -2,16 +2,16 @@
 
 import asyncio
 import os
+import shlex
 
 import pytest
 from msgspec.structs import replace
 
 import weightcast
-from tests.log.test_abandoned_log import append_everywhere
 from tests.log.test_log_follower import run_host
 from tests.support.cluster import wait_until_async
 from tests.support.http_api import open_http_api, publish_version
-from tests.support.log_origins import Appender, run_log_origins
+from tests.support.log_origins import Appender, append_everywhere, run_log_origins
 from tests.support.log_scenarios import create_entry
 from weightcast.errors import (
     NotReadyError,
@@ -60,7 +60,7 @@ async def test_rollback_that_waits_for_a_lease_is_refused_after_a_revocation(
                     appender.head, target, "rollback", timeout_seconds=20
                 )
             )
-            await wait_until_async(origins.services[2].describe_lease_wait)
+            await wait_until_async(origins.services[2].leases.describe_lease_wait)
 
             await appender.client.store_revocation(1, 60, awaits_hosts=False)
 
@@ -133,8 +133,36 @@ async def test_replacement_host_does_not_confirm_for_its_predecessor(start_clust
     agent.start()
     await wait_until_async(lambda: cluster.is_healthy(agent))
 
+    # The address is also the replacement's, so it declares neither.
     with pytest.raises(OperationTimeoutError, match=f"silent hosts.*{agent.address}"):
-        weightcast.revoke_version(1, timeout_seconds=3)
+        weightcast.revoke_version(1, timeout_seconds=3, assume_stopped=agent.address)
+
+
+async def test_revocation_is_confirmed_after_a_host_is_lost(start_cluster):
+    cluster = start_cluster(agent_count=2, gateway_count=0, workers_per_agent=0)
+    for version in (1, 2):
+        await asyncio.to_thread(publish_version, version)
+    for agent in cluster.agents:
+        await wait_until_async(lambda agent=agent: cluster.is_healthy(agent))
+        agent.kill()
+    first, second = (agent.address for agent in cluster.agents)
+    options = {"timeout_seconds": 2, "previous_cluster_stopped": True}
+    with pytest.raises(OperationTimeoutError, match=f"host_count=1.*{second}") as failure:
+        weightcast.revoke_version(1, assume_stopped=[first], **options)
+    command = shlex.split(str(failure.value).split("`")[1])
+    assert command[:3] == ["weightcast", "revoke", "1"]
+    assert cluster.run_command(*command[1:], "--timeout-seconds=3").returncode == 0
+    with pytest.raises(OperationTimeoutError, match="host_count=2"):  # It stores no declaration.
+        weightcast.revoke_version(1, **options)
+
+
+@pytest.mark.parametrize(
+    "options",
+    [{"assume_stopped": [""]}, {"assume_stopped": [1]}, {"previous_cluster_stopped": "no"}],
+)
+def test_malformed_declaration_is_refused(options):
+    with pytest.raises(weightcast.ConfigurationError, match=next(iter(options))):
+        weightcast.revoke_version(1, **options)
 
 
 async def test_more_than_256_versions_can_be_revoked(tmp_path):

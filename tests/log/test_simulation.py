@@ -27,13 +27,6 @@ def test_protocol_is_safe_under_faults_and_progresses_after_them(origin_count):
         assert counts[event] > 0, f"no run exercised {event=}"
 
 
-@pytest.mark.timeout(300 + 5 * SEED_COUNT)
-@pytest.mark.parametrize("origin_count", [3, 5])
-def test_checkpoints_abandon_no_log_without_a_restore(origin_count):
-    runs = [Simulation(seed, origin_count, has_checkpoints=True) for seed in range(SEED_COUNT // 3)]
-    assert sum(run.run()["checkpoint"] for run in runs) > 0
-
-
 def test_seed_determines_the_run():
     first, second = Simulation(7, 3), Simulation(7, 3)
     assert first.run() == second.run()

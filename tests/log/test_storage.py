@@ -19,7 +19,7 @@ from weightcast.log.entry import (
     normalize_metadata,
     validate_request_id,
 )
-from weightcast.log.messages import AcceptorState, Ballot, Checkpoint, Proposal
+from weightcast.log.messages import AcceptorState, Ballot, Proposal
 from weightcast.log.replica import Replica
 from weightcast.log.storage import LOG_FILE_NAME, LOG_FORMAT_VERSION, LogStorage
 
@@ -57,7 +57,7 @@ def test_entries_of_format_2_chain_onto_a_log_of_format_1(tmp_path):
     assert load_state(tmp_path)[1] == [FIRST, SECOND, THIRD, fourth, fifth]
     with contextlib.closing(sqlite3.connect(tmp_path / LOG_FILE_NAME)) as database:
         # Release 0.1.0 would drop `table_digest`, so it must refuse the file.
-        assert database.execute("PRAGMA user_version").fetchone() == (5,)
+        assert database.execute("PRAGMA user_version").fetchone() == (6,)
 
 
 def test_entry_digest_covers_a_later_field_only_if_it_is_set():
@@ -156,7 +156,7 @@ def test_log_of_format_3_keeps_its_rollback_revocation_and_votes(tmp_path):
     assert load_state(tmp_path) == (replace(ACCEPTOR, revoked_versions=(1,)), entries)
 
 
-def test_log_of_format_4_keeps_its_checkpoint_and_votes(tmp_path):
+def test_log_of_format_4_keeps_its_votes(tmp_path):
     shutil.copy(FIXTURE_PATH.with_name("log-format-4.sqlite3"), tmp_path / LOG_FILE_NAME)
-    acceptor = replace(ACCEPTOR, discarded=Ballot(1), checkpoint=Checkpoint(2, ("a", "b", "c")))
+    acceptor = replace(ACCEPTOR, discarded=Ballot(1))
     assert load_state(tmp_path) == (acceptor, [FIRST, SECOND])

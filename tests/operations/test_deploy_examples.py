@@ -54,7 +54,12 @@ def read_kubernetes_examples():
         yield [part for text in container["args"] for part in text.split("=")], names
 
 
-def test_the_vllm_containers_have_valid_arguments_and_share_the_socket():
+def test_the_vllm_containers_have_valid_arguments_and_share_the_socket(monkeypatch):
+    # The patch keeps the worker's variables, which turn TLS on.
+    (names,) = [names for arguments, names in read_kubernetes_examples() if "worker" in arguments]
+    for name, value in read_resources("weightcast.yaml")[0]["data"].items():
+        if name in names:
+            monkeypatch.setenv(name, value)
     commands = typer.main.get_command(create_app()).commands
     _, server, worker = list_containers(read_resources("vllm.yaml"))
     server_options, worker_options = (

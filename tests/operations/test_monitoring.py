@@ -112,7 +112,7 @@ def test_alert_for_an_unreachable_origin_does_not_rely_only_on_connections():
 
 def test_outage_alert_counts_a_host_whose_only_process_uses_local_versions(start_cluster):
     alerts = (REPOSITORY_DIRECTORY / "deploy/prometheus/alerts.yaml").read_text()
-    (name,) = re.findall(r"(?s)WeightcastNoWorkerAdmits.*?max\((\w+)\) == 0", alerts)
+    (name,) = re.findall(r"(?s)WeightcastNoWorkerAdmits.*?max by \(model\) \((\w+)\) == 0", alerts)
     cluster = start_cluster(origin_count=1, agent_count=1, gateway_count=0)
     (origin,), (agent,), (worker,) = cluster.origins, cluster.agents, cluster.workers
     publish_version(1)

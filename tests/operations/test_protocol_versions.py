@@ -1,5 +1,8 @@
 import json
 
+import pytest
+import typer
+
 from tests.support.cluster import wait_until
 from tests.support.http_api import publish_version
 from tests.support.operations import (
@@ -10,6 +13,7 @@ from tests.support.operations import (
     run_commands,
     send_request,
 )
+from weightcast.cli.main import print_version
 from weightcast.devtools.cluster.local import WEIGHTCAST_COMMAND
 from weightcast.transport import handshake, websocket
 from weightcast.versions.layout import LAYOUT_FORMAT_VERSION
@@ -77,3 +81,20 @@ def test_a_worker_refuses_until_its_agent_runs_the_same_release(start_cluster):
     restart_as_release(agent, WEIGHTCAST_COMMAND)
     wait_until(lambda: is_healthy(cluster, worker))
     assert "Traceback" not in worker.read_log() + agent.read_log()
+
+
+def test_version_option_tells_builds_of_one_release_apart(monkeypatch, capsys):
+    def read_version():
+        with pytest.raises(typer.Exit):
+            print_version(True)
+        return capsys.readouterr().out
+
+    texts = [read_version()]
+    for name in (
+        "transport.handshake.PROTOCOL_VERSION",
+        "transport.websocket.PROTOCOL_VERSION",
+        "versions.layout.LAYOUT_FORMAT_VERSION",
+    ):
+        monkeypatch.setattr(f"weightcast.{name}", 1000)
+        texts.append(read_version())
+    assert len(set(texts)) == 4

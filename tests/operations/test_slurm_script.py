@@ -11,10 +11,11 @@ from pathlib import Path
 
 import pytest
 
+from tests.support.claims import read_owner_state
 from tests.support.cluster import find_marked_processes, wait_until
 from tests.support.operations import run_commands
 from weightcast.archive.objects.bucket import Bucket
-from weightcast.archive.objects.ownership import read_previous_leases
+from weightcast.archive.objects.log import PredecessorState
 
 SCRIPT_PATH = Path(__file__).parents[2] / "deploy/slurm/weightcast.sbatch"
 COMMANDS = {
@@ -158,4 +159,5 @@ def test_finished_job_leaves_no_host_in_its_archive(start_job, tmp_path):
     )
     job = start_job("127.0.0.1", sys.executable, "-c", program, is_expected_to_start=False)
     assert job.wait(120) == 0
-    assert not read_previous_leases(Bucket((tmp_path / "run/archive").as_uri()))
+    bucket = Bucket((tmp_path / "run/archive").as_uri())
+    assert read_owner_state(bucket) is PredecessorState.STOPPED_IDLE

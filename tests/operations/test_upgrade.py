@@ -1,4 +1,4 @@
-"""A cluster starts on the directories that a cluster of release 0.1.0 left behind.
+"""A cluster starts on the directories that a cluster of an earlier release left behind.
 
 UPGRADE_FIXTURE names another output of tests/support/upgrade_fixture.py, such as a larger one.
 """
@@ -9,19 +9,24 @@ import shutil
 import tarfile
 from pathlib import Path
 
+import pytest
 from safetensors.numpy import load_file
 
 import weightcast
 from tests.support.cluster import wait_until
 from tests.support.operations import is_healthy, read_metrics
+from tests.support.restore import restore_cluster
 from tests.support.upgrade_fixture import STORED_VERSION_COUNT, create_tensors, post_json
 
-# Written by release 0.1.0. Never regenerate it: later releases must open it.
-FIXTURE_PATH = Path(__file__).parent / "fixtures" / "cluster-0.1.0.tar.xz"
+# Each was written by the release or commit in its name. Never regenerate one.
+FIXTURE_PATHS = [
+    Path(__file__).parent / "fixtures" / f"cluster-{name}.tar.xz"
+    for name in ("0.1.0", "090be7d", "b8ba929", "4932f74")
+]
 
 
-def restore_cluster(start_cluster, directory):
-    with tarfile.open(os.environ.get("UPGRADE_FIXTURE", FIXTURE_PATH)) as archive:
+def start_stored_cluster(start_cluster, directory, fixture_path=FIXTURE_PATHS[0]):
+    with tarfile.open(os.environ.get("UPGRADE_FIXTURE", fixture_path)) as archive:
         archive.extractall(directory, filter="tar")
     cluster = start_cluster(agent_count=1, should_initialize=False)
     for process in cluster.processes:
@@ -54,7 +59,7 @@ def assert_output_is_repeated(cluster, record, **request_options):
 
 def test_new_publisher_downloads_a_head_of_format_1_as_its_base(start_cluster, tmp_path):
     """The head's rows have no checksums, so the publisher must compute those of its base."""
-    cluster, summary = restore_cluster(start_cluster, tmp_path / "fixture")
+    cluster, summary = start_stored_cluster(start_cluster, tmp_path / "fixture")
     byte_count, new_version = summary["byte_count"], STORED_VERSION_COUNT + 1
     with weightcast.Publisher() as publisher:
         assert publisher.publish(create_tensors(new_version, byte_count)).version == new_version
@@ -62,8 +67,20 @@ def test_new_publisher_downloads_a_head_of_format_1_as_its_base(start_cluster, t
     assert_versions_are_fetched(cluster, new_version, byte_count, tmp_path / "fetched")
 
 
-def test_stored_versions_and_sessions_are_served_and_built_upon(start_cluster, tmp_path):
-    cluster, summary = restore_cluster(start_cluster, tmp_path / "fixture")
+@pytest.mark.parametrize("path", FIXTURE_PATHS, ids=lambda path: path.name)
+def test_backup_of_an_earlier_release_is_restored(start_cluster, tmp_path, path):
+    cluster, summary = start_stored_cluster(start_cluster, tmp_path / "fixture", path)
+    restore_cluster(cluster, tmp_path / "fixture" / "origin1", 1000)
+    request, stored = (summary["records"][-1][key] for key in ("request", "response"))
+    response = post_json(cluster, "/v1/completions", request | {"min_weight_version": 1000})
+    assert (response["weight_version"], response["choices"]) == (1000, stored["choices"])
+    byte_count = summary["byte_count"]
+    assert_versions_are_fetched(cluster, STORED_VERSION_COUNT, byte_count, tmp_path / "fetched")
+
+
+@pytest.mark.parametrize("path", FIXTURE_PATHS, ids=lambda path: path.name)
+def test_stored_versions_and_sessions_are_served_and_built_upon(start_cluster, tmp_path, path):
+    cluster, summary = start_stored_cluster(start_cluster, tmp_path / "fixture", path)
     byte_count, records = summary["byte_count"], summary["records"]
     versions = json.loads(cluster.run_command("versions", "--json").stdout)
     for listed, stored in zip(versions, summary["versions"], strict=True):

@@ -24,8 +24,10 @@ FINGERPRINTS = {
     6: "a90f9545716d0bd6",
     7: "77011b1e74702c3e",
     8: "50ca94e35f451ec4",
+    9: "3a15fde5fa7160e0",
 }
 OTHER_MODULES = (
+    "fleet.adapter_hosts",
     "format.chunk_table",
     "format.encoding",
     "format.manifest",

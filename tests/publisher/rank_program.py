@@ -20,10 +20,12 @@ from torch.distributed.tensor import DTensor, Replicate, Shard, distribute_tenso
 from torch.distributed.tensor.placement_types import _StridedShard
 
 import weightcast
+from weightcast.publisher.device_window import DeviceWindow
 from weightcast.publisher.file_pool import FilePool
 from weightcast.publisher.log_writer import LogWriter
 from weightcast.publisher.origin_upload import OriginUpload
-from weightcast.publisher.pipeline import UploadPipeline
+from weightcast.publisher.pipeline import Pipeline
+from weightcast.publisher.ranks.device_exchange import DeviceExchange
 from weightcast.publisher.ranks.gloo_group import GlooGroup
 from weightcast.publisher.ranks.local_shards import LocalShards
 from weightcast.publisher.ranks.shard_holders import HolderElection
@@ -154,6 +156,55 @@ def publish_generators():
     save_expected_weights()
 
 
+def publish_quantized_shards():
+    """Versions 2 to 5 are fp8-block, and 6 to 9 int8-channel."""
+    tensors = torch.load(work_directory / "model.pt")
+    rows, columns = (
+        {n: distribute_tensor(t, mesh, [Shard(dimension % t.ndim)]) for n, t in tensors.items()}
+        for dimension in (0, -1)
+    )
+    options = {"extra_files": work_directory / "model", "allow_schema_change": True}
+    for name in ("fp8-block", "int8-channel"):
+        with weightcast.DistributedPublisher(quantization=name) as publisher:
+            for items in (rows, iter(rows.items()), columns, tensors):
+                publish(publisher, items, **options)
+    with weightcast.DistributedPublisher(quantization=name if rank else None) as publisher:
+        publish(publisher, rows, **options)
+
+
+def publish_from_device(device):
+    """After each of versions 2 to 6, every hundredth column grows by 1."""
+    device_mesh, transfer_tensors = (
+        DeviceMesh.from_group(distributed.group.WORLD, device.type),
+        GlooGroup.transfer_tensors,
+    )
+    tensors = {
+        name: item.to(device) for name, item in torch.load(work_directory / "tensors.pt").items()
+    }
+    rows = {
+        name: DTensor.from_local(item, device_mesh, [Replicate()]).redistribute(
+            placements=[Shard(0)]
+        )
+        for name, item in tensors.items()
+    }
+    rows["replica"] = tensors["replica"]
+    out_of_memory = mock.Mock(side_effect=torch.OutOfMemoryError)
+    with (
+        weightcast.DistributedPublisher(device_copy=True) as publisher,
+        mock.patch.object(GlooGroup, "transfer_tensors", autospec=True) as host_transfer,
+    ):
+        host_transfer.side_effect = transfer_tensors
+        for fault in (None, None, (DeviceExchange, "__init__"), None, (DeviceWindow, "capture")):
+            host_transfer.reset_mock()
+            with mock.patch.object(*fault, out_of_memory) if fault and rank == 1 else nullcontext():
+                future = publisher.publish_async(rows, allow_schema_change=True)
+            for item in rows.values():
+                (item.to_local() if isinstance(item, DTensor) else item)[:, ::100] += 1
+            results.append({"outcome": future.result().version, "on_host": host_transfer.called})
+        rows["replica"][-1, -1] += rank == 2
+        publish(publisher, rows)
+
+
 with weightcast.DistributedPublisher() as publisher:
     publish(publisher, weights)
     train_one_step()
@@ -203,7 +254,7 @@ with weightcast.DistributedPublisher() as publisher:
         weights["sub_mesh"] = sub_mesh_tensor
         for interrupted_ranks in ([0], range(rank_count)):
             for items, owner, method_name in (
-                (weights, GlooGroup, "_gather_tensors"),
+                (weights, GlooGroup, "_gather_bytes"),
                 (weights, LocalShards, "add_collection"),
                 (iter(weights.items()), HolderElection, "needs_copy"),
                 (weights, LocalShards, "read_shard"),
@@ -258,6 +309,13 @@ with weightcast.DistributedPublisher() as publisher:
         publish(publisher, iter(weights.items()), dtype="float16", **options)
         publish(publisher, weights, dtype="float16" if rank else None, **options)
         save_expected_weights()
+    elif scenario == "quantization":
+        publish_quantized_shards()
+    elif scenario.startswith("device="):
+        publish_from_device(torch.device(scenario.removeprefix("device=")))
+    elif scenario == "different_models":
+        with weightcast.DistributedPublisher(model="other" if rank else "default") as other:
+            publish(other, weights)
     elif scenario == "skipped_call":
         if rank == 1:
             with suppress(weightcast.ConfigurationError):
@@ -267,7 +325,7 @@ with weightcast.DistributedPublisher() as publisher:
         if rank == 1 and scenario == "death_before_snapshot":
             os._exit(9)
         if rank == 1 and scenario == "death_with_chunks_unsent":
-            UploadPipeline.add_all_chunks = lambda _: None
+            Pipeline.send_windows = lambda *_, **options: None
             OriginUpload.wait_until_durable = lambda *_: os._exit(9)
         publish(publisher, weights)
 print(json.dumps(results), flush=True)

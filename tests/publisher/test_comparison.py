@@ -11,9 +11,9 @@ import safetensors.numpy
 from tests.support.weights import generate_bf16_words, perturb_words
 from weightcast import Publisher, RequestConflictError
 from weightcast.config import MIB
-from weightcast.publisher import base_proof, snapshot
-from weightcast.publisher.comparison import Comparison
+from weightcast.publisher import base_proof, pipeline
 from weightcast.publisher.log_writer import LogWriter
+from weightcast.publisher.pipeline import Pipeline
 from weightcast.publisher.upload_buffer import UploadBuffer
 
 BASE_WORDS = generate_bf16_words(7 * MIB)
@@ -87,7 +87,7 @@ def test_dense_update_keeps_its_deltas_and_its_compression(publisher, publish_wo
 def test_one_window_holds_staged_frozen_and_replaced_chunks(
     publisher, fetch_version, monkeypatch, caplog, is_async
 ):
-    monkeypatch.setattr(snapshot, "_MIN_WINDOW_COUNT", 1)
+    monkeypatch.setattr(pipeline, "MIN_WINDOW_SIZE", 32 * MIB)
     word_counts = [3 * MIB, 3 * MIB + 1, 100, 5 * MIB, 3 * MIB, 77, 3 * MIB]
     model = {f"w{i}": generate_bf16_words(count, seed=i) for i, count in enumerate(word_counts)}
     publisher.publish(model, allow_schema_change=True)
@@ -128,9 +128,52 @@ def test_interrupted_call_publishes_nothing_and_reports_once(publisher, publish_
             raise KeyboardInterrupt
         compare_window(comparison, window)
 
-    compare_window = Comparison._compare_window
+    compare_window = Pipeline._compare_window
     with monkeypatch.context() as patch, pytest.raises(KeyboardInterrupt):
-        patch.setattr(Comparison, "_compare_window", interrupt_last_window)
+        patch.setattr(Pipeline, "_compare_window", interrupt_last_window)
         publisher.publish_async({"w": perturb_words(BASE_WORDS, 0.02)})
     assert publish_words(perturb_words(BASE_WORDS, 0.01)) < MAX_DELTA_SIZE
     assert publisher.publish({"w": BASE_WORDS}).version == 3
+
+
+@pytest.mark.parametrize(("core_count", "changed_fraction"), [(32, 0.01), (2, 0.05)])
+def test_first_windows_are_sent_while_the_last_is_compared(
+    publish_words, monkeypatch, core_count, changed_fraction
+):
+    """It needs a spare core, or many changes."""
+
+    def record_sending(*arguments):
+        has_sent.set()
+        return read_payload(*arguments)
+
+    def compare_last_window_after_sending(pipeline, window):
+        assert window.offset < 12 * MIB or has_sent.wait(60)
+        compare_window(pipeline, window)
+
+    has_sent = threading.Event()
+    read_payload, compare_window = UploadBuffer.read_payload, Pipeline._compare_window
+    monkeypatch.setattr(UploadBuffer, "read_payload", record_sending)
+    monkeypatch.setattr(Pipeline, "_compare_window", compare_last_window_after_sending)
+    monkeypatch.setattr(pipeline, "get_core_count", lambda: core_count)
+    encoded_size = publish_words(perturb_words(BASE_WORDS, changed_fraction))
+    assert encoded_size < 3 * changed_fraction * BASE_WORDS.nbytes
+
+
+@pytest.mark.parametrize("each_implementation", ["kernels"], indirect=True)
+def test_comparison_of_few_changes_has_every_core(publisher, publish_words, monkeypatch):
+    def record_comparison(comparison, window):
+        compare_window(comparison, window)
+        time.sleep(0.02)  # Gives a sender the time to start too early.
+        steps.append("compare")
+
+    def record_sending(*arguments, **options):
+        steps.append("send")
+        send_window(*arguments, **options)
+
+    steps, compare_window, send_window = [], Pipeline._compare_window, Pipeline._send_window
+    monkeypatch.setattr(Pipeline, "_compare_window", record_comparison)
+    monkeypatch.setattr(Pipeline, "_send_window", record_sending)
+    monkeypatch.setattr(pipeline, "get_core_count", lambda: 2)
+    monkeypatch.setattr(publisher._session, "_was_limited_by_link", False)
+    assert publish_words(perturb_words(BASE_WORDS, 0.01)) < MAX_DELTA_SIZE
+    assert steps == ["compare"] * 4 + ["send"] * 4

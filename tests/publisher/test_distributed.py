@@ -10,6 +10,7 @@ import pytest
 import safetensors.torch
 import torch
 
+import weightcast
 from tests.publisher.test_inputs import write_files
 from tests.publisher.test_model_inputs import ADAPTER, create_model, list_values
 
@@ -74,6 +75,8 @@ def test_generators_are_published_without_a_second_copy_of_any_tensor(fetch_vers
         assert "'bad' has type list" in malformed["outcome"]
         assert "partition_count or partition_of differs" in unequal["outcome"]
     assert sum(rank_results[1]["held_bytes"] for rank_results in results) == total_size
+    delta_bytes = sum(rank_results[2]["encoded_bytes"] for rank_results in results)
+    assert weightcast.find_versions()[2].delta_bytes == delta_bytes
     for version in range(2, 7):
         assert list_values(load_tensors(fetch_version(version))) == list_values(expected)
 
@@ -99,7 +102,7 @@ def test_each_rank_casts_its_own_shards(fetch_version, tmp_path):
     assert len(results) == RANK_COUNT
     for _, mapping, generator, unequal in results:
         assert (mapping["outcome"], generator["outcome"]) == (2, 3)
-        assert "dtype or keep_dtype differs" in unequal["outcome"]
+        assert "dtype, keep_dtype or quantization differs" in unequal["outcome"]
     expected = {
         name: tensor.half() if tensor.is_floating_point() and name != "columns" else tensor
         for name, tensor in load_tensors(tmp_path).items()
@@ -182,6 +185,12 @@ def test_an_error_on_one_rank_reaches_every_rank(cluster, tmp_path):
         assert local.startswith("RuntimeError" if rank == 1 else "RankFailedError")
         assert later.startswith("RankFailedError")
     assert len(json.loads(cluster.run_command("versions", "--json").stdout)) == 2
+
+
+def test_ranks_must_name_the_same_model(cluster, tmp_path):
+    results = run_ranks("different_models", tmp_path)
+    assert len(results) == RANK_COUNT
+    assert all("model differs between the ranks" in second["outcome"] for _, second in results)
 
 
 @pytest.mark.parametrize(

@@ -1,5 +1,6 @@
 """The encoded size of each kind of update, and that origins rebuild it exactly."""
 
+import contextlib
 import os
 import sys
 from pathlib import Path
@@ -111,8 +112,10 @@ def test_each_chunk_is_uploaded_once_to_a_single_origin(start_cluster):
 def count_copies(size):
     sizes = {}
     for path in Path("/proc/self/fd").iterdir():
-        if path.exists() and os.readlink(path).startswith("/memfd:weightcast "):
-            sizes[path.stat().st_ino] = path.stat().st_size
+        with contextlib.suppress(FileNotFoundError):  # Other threads close descriptors.
+            status = path.stat()
+            if os.readlink(path).startswith("/memfd:weightcast "):
+                sizes[status.st_ino] = status.st_size
     return sum(size <= file_size < size + 1000 for file_size in sizes.values())
 
 
@@ -200,3 +203,21 @@ def test_restarted_learner_publishes_densely_if_the_origins_lack_the_base(
     with Publisher() as restarted_publisher:
         size = publish_model({"w": perturb_words(words, 0.01)}, publisher=restarted_publisher)
     assert size > 0.6 * words.nbytes
+
+
+@pytest.mark.parametrize("word_count", [3001, 20_001])
+def test_many_small_tensors_span_chunks(publish_model, word_count):
+    words = generate_bf16_words(5 * MIB)
+    for changed_fraction in (1, 0.01, 0.01, 1):
+        words = perturb_words(words, changed_fraction)
+        model = {f"w{i:07}": words[i:][:word_count] for i in range(0, len(words), word_count)}
+        assert (publish_model(model) < 0.03 * words.nbytes) == (changed_fraction < 1)
+
+
+@pytest.mark.parametrize("row_length", [4, 1024])
+def test_change_of_one_column_is_sparse(publish_model, row_length):
+    publish_model({"w": (words := generate_bf16_words(4 * MIB))})
+    header_length = len(safetensors.numpy.save({"w": words})) - words.nbytes
+    for column in range(2):
+        words[(column - header_length // 2) % row_length :: row_length] += 1
+        assert publish_model({"w": words}) < 0.1 * words.nbytes

@@ -135,7 +135,7 @@ def test_state_dict_follows_an_older_checkpoint_but_real_changes_are_refused(clu
     bias_name = "transformer.h.0.attn.c_attn.bias"
     with Publisher() as publisher:
         for changed_tensors, expected_message in [
-            ({n: t for n, t in tensors.items() if n != bias_name}, "missing: h.0.attn.c_attn"),
+            ({n: t for n, t in tensors.items() if n != bias_name}, f"missing: {bias_name}"),
             (tensors | {bias_name: tensors[bias_name].half()}, f"changed: {bias_name}"),
             (tensors | {"value_head.weight": torch.ones(4)}, "unexpected: value_head"),
             ({f"model.{n}": t for n, t in tensors.items()}, r"unexpected: model\."),

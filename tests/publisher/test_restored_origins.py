@@ -2,8 +2,6 @@
 
 import asyncio
 import json
-import random
-import shutil
 import time
 from unittest.mock import Mock
 
@@ -13,13 +11,13 @@ import safetensors.numpy
 
 import weightcast
 from tests.support.cluster import wait_until
+from tests.support.restore import back_up_origin, restore_cluster, roll_back_in_place
 from tests.support.weights import generate_bf16_words, perturb_words
 from weightcast import Publisher
 from weightcast.archive.messages import BeginUpload
 from weightcast.format.manifest import MIN_CHUNK_SIZE, FileSpec, Manifest
 from weightcast.log.client import LogClient
 from weightcast.publisher import log_writer
-from weightcast.system.randomness import private_random
 from weightcast.transport.connection import Empty
 from weightcast.transport.persistent import OriginConnections
 from weightcast.transport.router import Role
@@ -31,89 +29,78 @@ def create_weights(step):
     return {"w": perturb_words(BASE_WORDS, 0.01, step)}
 
 
+def read_versions(cluster) -> list[int]:
+    return [e["version"] for e in json.loads(cluster.run_command("versions", "--json").stdout)]
+
+
 @pytest.fixture
-def restore_origins(cluster, tmp_path):
-    """Back up the origins with version 1; return a function that restores that backup."""
+def cluster(start_cluster):
+    return start_cluster(agent_count=0, gateway_count=0, init_arguments=["--lease-seconds=1"])
 
-    def copy_directories(sources, destinations):
-        for origin in cluster.origins:
-            origin.kill()
-        for source, destination in zip(sources, destinations, strict=True):
-            shutil.rmtree(destination, ignore_errors=True)
-            shutil.copytree(source, destination)
-        for origin in cluster.origins:
-            origin.start()
 
+@pytest.fixture
+def backups(cluster, tmp_path):
+    """Of each origin, with version 1."""
     with Publisher() as publisher:
         publisher.publish(create_weights(1))
-    directories = [origin.data_directory for origin in cluster.origins]
-    backups = [tmp_path / f"backup{index}" for index in range(len(directories))]
-    copy_directories(directories, backups)
-    return lambda: copy_directories(backups, directories)
+    return [back_up_origin(cluster, index, tmp_path / f"backup{index}") for index in range(3)]
 
 
-def test_publisher_continues_from_the_restored_head(restore_origins, fetch_version):
-    with Publisher() as publisher:
-        assert [publisher.publish(create_weights(step)).version for step in (2, 3)] == [2, 3]
-        restore_origins()
-        assert [publisher.publish(create_weights(step)).version for step in (4, 5)] == [2, 3]
-    for version, step in ((2, 4), (3, 5)):
+def roll_back_disks(cluster, backups) -> None:
+    """An undeclared restore that no origin can notice."""
+    for origin in cluster.origins:
+        origin.kill()
+    for backup, origin in zip(backups, cluster.origins, strict=True):
+        roll_back_in_place(backup, origin.data_directory)
+        origin.start()
+
+
+@pytest.mark.parametrize("clock_offset_seconds", [0, -3600])
+def test_only_a_new_publisher_continues_after_a_restore(
+    cluster, backups, fetch_version, monkeypatch, clock_offset_seconds
+):
+    clock = Mock(wraps=time, time=lambda: time.time() + clock_offset_seconds)
+    with Publisher() as survivor, Publisher() as new_publisher:
+        assert [survivor.publish(create_weights(step)).version for step in (2, 3)] == [2, 3]
+        restore_cluster(cluster, backups[0], 10)
+        monkeypatch.setattr(log_writer, "time", clock)
+        for step in (4, 5):
+            with pytest.raises(weightcast.ConfigurationError, match="create a new Publisher"):
+                survivor.publish(create_weights(6))
+            new_publisher.publish(create_weights(step))
+        assert new_publisher.encoded_bytes < BASE_WORDS.nbytes / 4
+    assert read_versions(cluster) == [1, 10, 11, 12]
+    for version, step in ((10, 1), (11, 4), (12, 5)):
         actual = safetensors.numpy.load_file(fetch_version(version) / "model.safetensors")
         numpy.testing.assert_equal(actual, create_weights(step))
 
 
-def test_publisher_that_starts_after_the_restore_fences_the_survivor(restore_origins):
+def test_publisher_stops_at_a_log_that_has_lost_its_version(cluster, backups):
     with Publisher() as survivor, Publisher() as new_publisher:
-        survivor.publish(create_weights(2))
-        restore_origins()
-        assert new_publisher.publish(create_weights(3)).version == 2
-        with pytest.raises(weightcast.PublisherFencedError):
-            survivor.publish(create_weights(4))
-
-
-@pytest.mark.parametrize("loses_predecessor", [False, True])
-def test_new_publisher_with_an_earlier_clock_fences_the_survivor(
-    restore_origins, monkeypatch, loses_predecessor
-):
-    if loses_predecessor:
-        with Publisher() as predecessor:
-            predecessor.publish(create_weights(6))
-    with Publisher() as survivor, Publisher() as new_publisher:
-        survivor.publish(create_weights(2))
-        restore_origins()
-        monkeypatch.setattr(log_writer, "time", Mock(wraps=time, time=lambda: time.time() - 3600))
-        assert new_publisher.publish(create_weights(3)).version == 2
-        with pytest.raises(weightcast.PublisherFencedError):
-            survivor.publish(create_weights(4))
-        assert new_publisher.publish(create_weights(5)).version == 3
-
-
-def test_publishers_with_earlier_clocks_take_different_epochs(restore_origins, monkeypatch):
-    monkeypatch.setattr(log_writer, "time", Mock(wraps=time, time=lambda: time.time() - 3600))
-    monkeypatch.setattr(private_random, "randint", random.Random(0).randint)
-    test_publisher_that_starts_after_the_restore_fences_the_survivor(restore_origins)
-
-
-def test_learners_that_draw_the_same_epoch_fence_each_other(restore_origins, monkeypatch):
-    monkeypatch.setattr(log_writer, "time", Mock(wraps=time, time=lambda: time.time() - 3600))
-    monkeypatch.setattr(private_random, "randint", min)
-    test_publisher_that_starts_after_the_restore_fences_the_survivor(restore_origins)
-
-
-def test_survivor_with_the_same_epoch_supersedes_no_upload(restore_origins, monkeypatch):
-    monkeypatch.setattr(log_writer, "time", Mock(wraps=time, time=lambda: time.time() - 3600))
-    monkeypatch.setattr(private_random, "randint", min)
-    with Publisher() as survivor, Publisher() as new_publisher:
-        for step in (2, 3, 4):
+        for step in (2, 3):
             survivor.publish(create_weights(step))
-        restore_origins()
-        assert new_publisher.publish(create_weights(5)).version == 2
-        with monkeypatch.context() as patch:
-            patch.setattr(LogClient, "append", append := Mock(side_effect=AssertionError))
-            with pytest.raises(weightcast.PublisherFencedError):
-                survivor.publish(create_weights(6))
-        assert not append.called
-        assert new_publisher.publish(create_weights(7)).version == 3
+        roll_back_disks(cluster, backups)
+        for step in range(4, 9):  # The log is behind, level with version 3, and then ahead.
+            with pytest.raises(weightcast.ConfigurationError, match=r"lost version 3.*restore"):
+                survivor.publish(create_weights(9))
+            assert new_publisher.publish(create_weights(step)).version == step - 2
+
+
+def test_undeclared_restore_during_a_publish_publishes_nothing(cluster, backups, monkeypatch):
+    read_head = LogClient.read_head
+
+    async def restore_after_reading(self, **options):
+        monkeypatch.setattr(LogClient, "read_head", read_head)
+        head = await read_head(self, **options)
+        roll_back_disks(cluster, backups)
+        return head
+
+    with Publisher() as publisher:
+        publisher.publish(create_weights(2))
+        monkeypatch.setattr(LogClient, "read_head", restore_after_reading)
+        with pytest.raises(weightcast.ConfigurationError, match="lost version 2"):
+            publisher.publish(create_weights(3))
+    assert read_versions(cluster) == [1]
 
 
 def test_late_upload_of_a_lost_epoch_fences_no_publisher(cluster):
@@ -129,50 +116,3 @@ def test_late_upload_of_a_lost_epoch_fences_no_publisher(cluster):
             wait_until(lambda origin=origin: cluster.is_healthy(origin))
         asyncio.run(begin_uploads())
         assert publisher.publish(create_weights(2)).version == 2
-
-
-def test_restore_during_a_publish_does_not_revive_the_lost_head(
-    cluster, restore_origins, monkeypatch
-):
-    read_head = LogClient.read_head
-
-    async def restore_after_reading(self, **options):
-        monkeypatch.setattr(LogClient, "read_head", read_head)
-        head = await read_head(self, **options)
-        restore_origins()
-        return head
-
-    with Publisher() as publisher:
-        publisher.publish(create_weights(2))
-        monkeypatch.setattr(LogClient, "read_head", restore_after_reading)
-        published = publisher.publish(create_weights(3))
-    versions = json.loads(cluster.run_command("versions", "--json").stdout)
-    assert [entry["digest"] for entry in versions[1:]] == [published.digest]
-
-
-def test_new_publisher_with_an_earlier_clock_fences_a_survivor_without_a_commit(
-    cluster, restore_origins, monkeypatch
-):
-    (entry,) = json.loads(cluster.run_command("versions", "--json").stdout)
-    with Publisher() as survivor, Publisher() as new_publisher:
-        with monkeypatch.context() as patch:
-            patch.setattr(log_writer, "time", Mock(wraps=time, time=lambda: time.time() + 3600))
-            assert survivor.publish(create_weights(1), request_id=entry["request_id"]).version == 1
-        restore_origins()
-        assert new_publisher.publish(create_weights(3)).version == 2
-        with pytest.raises(weightcast.PublisherFencedError):
-            survivor.publish(create_weights(4))
-
-
-def test_new_publisher_with_an_earlier_clock_fences_the_survivor_before_its_first_commit(
-    cluster, restore_origins, monkeypatch
-):
-    (entry,) = json.loads(cluster.run_command("versions", "--json").stdout)
-    with Publisher() as survivor, Publisher() as new_publisher:
-        survivor.publish(create_weights(2))
-        restore_origins()
-        monkeypatch.setattr(log_writer, "time", Mock(wraps=time, time=lambda: time.time() - 3600))
-        assert new_publisher.publish(create_weights(1), request_id=entry["request_id"]).version == 1
-        with pytest.raises(weightcast.PublisherFencedError):
-            survivor.publish(create_weights(3))
-        assert new_publisher.publish(create_weights(4)).version == 2

@@ -22,6 +22,7 @@ from weightcast.archive.objects.bucket import Bucket
 from weightcast.archive.objects.packs import parse_pack_names
 from weightcast.errors import ConnectionFailedError
 from weightcast.log.client import LogClient
+from weightcast.publisher import rollback
 from weightcast.transport.connection import Empty
 from weightcast.transport.persistent import OriginConnections
 from weightcast.transport.router import Role
@@ -111,6 +112,26 @@ def test_rollbacks_race_with_sparse_publishes(start_cluster, archive_url, tmp_pa
         assert fetch_weights(cluster, version, tmp_path) == content
 
 
+def test_rollback_commits_although_a_publish_overtakes_each_hold(
+    start_cluster, archive_url, monkeypatch, tmp_path
+):
+    cluster = start_cluster(agent_count=0, gateway_count=0, archive_url=archive_url)
+    hold_upload, held_versions = rollback.hold_upload, []
+
+    async def hold_and_publish(origins, target, next_version, request):
+        assert len(held_versions) < 5, f"the rollback makes no progress: {held_versions=}"
+        held_versions.append(next_version)
+        await hold_upload(origins, target, next_version, request)
+        await asyncio.to_thread(publish_step, publisher, 2)
+
+    monkeypatch.setattr(rollback, "hold_upload", hold_and_publish)
+    with weightcast.Publisher() as publisher:
+        publish_step(publisher, 1)
+        version = weightcast.roll_back_to(1).version
+    assert version <= held_versions[-1]
+    assert fetch_weights(cluster, version, tmp_path) == create_weights(1)
+
+
 def test_retries_refusals_and_a_changed_schema(start_cluster):
     start_cluster(agent_count=0, gateway_count=0, origin_count=1)
     other_weights = {"other": np.zeros(8, np.uint8)}
@@ -182,12 +203,12 @@ def test_upload_that_another_origin_is_removing_is_refused(start_cluster, tmp_pa
         publish_step(publisher, 1)
     bucket = Bucket(archive_url)
     update_ids = [name.update_id for name in parse_pack_names(bucket.list_objects("indexes"))]
-    assert holds.begin_removals(bucket, update_ids, "token") == {}
+    assert holds.begin_removals(bucket, update_ids, "token", "nonce") == {}
     with pytest.raises(weightcast.VersionUnavailableError, match="being removed"):
         weightcast.roll_back_to(1)
     holds.end_removals(bucket, update_ids, "token")
     assert weightcast.roll_back_to(1).version == 2
-    assert holds.begin_removals(bucket, update_ids, "token") == {update_ids[0]: 2}
+    assert holds.begin_removals(bucket, update_ids, "token", "nonce") == {update_ids[0]: 2}
 
 
 async def test_rollback_waits_for_origins_that_refill_its_version(start_cluster):

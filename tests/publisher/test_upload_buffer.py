@@ -27,7 +27,7 @@ def fill_backlog(buffer, first_index):
     """Add deltas of 1 MiB until the buffer refuses, and return their indexes."""
     index = first_index
     while buffer.reserve(2 * MIB, timeout_seconds=0):
-        result = ChunkResult(ChunkRow(bytes(32)), Encoding.DELTA, bytes(MIB), False)
+        result = ChunkResult(ChunkRow(bytes(32)), Encoding.DELTA, bytes(MIB))
         buffer.add_chunks(range(index, index + 1), [result], 2 * MIB)
         index += 1
     return range(first_index, index)

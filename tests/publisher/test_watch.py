@@ -10,8 +10,10 @@ import pytest
 import safetensors.numpy
 
 from tests.publisher.test_publish_command import write_checkpoint
+from weightcast.errors import OperationTimeoutError
 from weightcast.tensors.file_selection import FilePatterns
-from weightcast.watcher import checkpoint_queue, watch
+from weightcast.watcher import checkpoint_queue, checkpoint_weights, watch
+from weightcast.watcher.checkpoint_directory import CheckpointDirectory
 from weightcast.watcher.checkpoint_queue import CheckpointQueue
 from weightcast.watcher.watch import CheckpointWatcher
 
@@ -59,7 +61,7 @@ class Trainer:
 @pytest.fixture
 def trainer(tmp_path, monkeypatch):
     """The watcher has started at step_2, and has then published step_3 and step_4."""
-    monkeypatch.setattr(checkpoint_queue, "QUIET_SECONDS", 0.001)
+    monkeypatch.setattr(checkpoint_weights, "QUIET_SECONDS", 0.001)
     trainer = Trainer(tmp_path)
     trainer.save_steps(1, 2)
     (tmp_path / "latest").symlink_to("step_2")
@@ -152,12 +154,12 @@ def test_oldest_of_many_skipped_checkpoints_is_known_after_a_restart(trainer):
 
 
 def test_original_that_is_deleted_while_its_copy_is_read_is_recognized(trainer, monkeypatch):
-    def compute_and_delete(files, compute_checksum=checkpoint_queue._compute_checksum):
+    def compute_and_delete(files, compute_checksum=checkpoint_weights._compute_checksum):
         shutil.rmtree(trainer.directory / "step_1", ignore_errors=True)
         return compute_checksum(files)
 
     copy_with_new_times(trainer.directory / "step_1", trainer.directory / "best")
-    monkeypatch.setattr(checkpoint_queue, "_compute_checksum", compute_and_delete)
+    monkeypatch.setattr(checkpoint_weights, "_compute_checksum", compute_and_delete)
     assert trainer.publish_pending() == []
 
 
@@ -330,4 +332,96 @@ def test_checkpoint_that_is_written_during_the_publish_of_a_future_marker_follow
         trainer.restart_watcher()
     assert trainer.publish_pending() == ["step_7"]
     trainer.restart_watcher()
+    assert trainer.publish_pending() == []
+
+
+@pytest.fixture(params=["mtime", "mtime and ctime"])
+def future_times(request, monkeypatch):
+    """A program can set only the mtime. A file system whose clock is ahead sets both."""
+
+    def read_markers(directory, read_real_markers=CheckpointDirectory._read_markers):
+        return {
+            path: SimpleNamespace(st_mtime_ns=status.st_mtime_ns, st_ctime_ns=status.st_mtime_ns)
+            for path, status in read_real_markers(directory).items()
+        }
+
+    if request.param != "mtime":
+        monkeypatch.setattr(CheckpointDirectory, "_read_markers", read_markers)
+    return request.param
+
+
+def fail_publish_of_future_marker(trainer, step):
+    def time_out(*_):
+        raise OperationTimeoutError("the origins are unreachable")
+
+    write_checkpoint(trainer.directory / f"step_{step}", step, marker_seconds=time.time() + 600)
+    with pytest.MonkeyPatch.context() as patch, pytest.raises(OperationTimeoutError):
+        patch.setattr(trainer.watcher, "_publish", time_out)
+        trainer.watcher.publish_next()
+
+
+@pytest.mark.parametrize("restart", ["never", "before the later one", "after the later one"])
+@pytest.mark.parametrize("later_step", [6, 0])  # The trainer may restart from an earlier step.
+def test_future_marker_whose_publish_failed_precedes_a_later_checkpoint(
+    trainer, monkeypatch, future_times, restart, later_step
+):
+    fail_publish_of_future_marker(trainer, 5)
+    if restart == "before the later one":
+        trainer.restart_watcher()
+        trainer.watcher._queue.list_pending()
+    write_checkpoint(trainer.directory / f"step_{later_step}", 6, marker_seconds=time.time())
+    if restart == "after the later one":
+        trainer.restart_watcher()
+        if future_times != "mtime":
+            # No file records the order, so the operator declares it.
+            assert trainer.publish_pending() == []
+            os.utime(trainer.directory / f"step_{later_step}/STABLE", ns=(0, time.time_ns()))
+    assert trainer.publish_pending()[-1] == f"step_{later_step}"
+    for path in trainer.directory.glob("*/STABLE"):
+        path.chmod(0o600)  # It updates the ctime.
+    assert trainer.publish_pending() == []
+    for outage_seconds in (0, 1000):
+        now_ns = time.time_ns() + outage_seconds * 10**9
+        monkeypatch.setattr(time, "time_ns", lambda now_ns=now_ns: now_ns)
+        trainer.restart_watcher()
+        assert trainer.publish_pending() == []
+
+
+def test_file_system_whose_clock_is_always_ahead_orders_by_its_times(trainer, future_times):
+    for steps, expected_names in [((5, 6), ["step_6"]), ((8, 9), ["step_9"]), ((7,), ["step_7"])]:
+        time.sleep(0.02)  # Longer than a tick of the kernel's clock.
+        for step in steps:
+            path = trainer.directory / f"step_{step}"
+            write_checkpoint(path, step, marker_seconds=time.time() + 600)
+        trainer.restart_watcher()
+        assert trainer.publish_pending() == expected_names
+
+
+@pytest.mark.parametrize("later_offset_seconds", [0, 700])
+def test_chmod_of_a_future_marker_during_an_outage_makes_it_no_newer(trainer, later_offset_seconds):
+    for step, offset_seconds in [(5, 600), (6, later_offset_seconds)]:
+        path = trainer.directory / f"step_{step}"
+        write_checkpoint(path, step, marker_seconds=time.time() + offset_seconds)
+    time.sleep(0.02)  # Longer than a tick of the kernel's clock.
+    (trainer.directory / "step_5/STABLE").chmod(0o600)
+    trainer.restart_watcher()
+    assert trainer.publish_pending() == []
+    os.utime(path / "STABLE", ns=(0, time.time_ns()))
+    assert trainer.publish_pending() == ["step_6"]
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+def test_small_clock_offset_does_not_stop_the_watcher(trainer, future_times, restarts):
+    for step, offset_seconds in [(5, -60), (6, 5)]:
+        path = trainer.directory / f"step_{step}"
+        write_checkpoint(path, step, marker_seconds=time.time() + offset_seconds)
+    if restarts:
+        trainer.restart_watcher()
+    assert trainer.publish_pending()[-1:] == ["step_6"]
+
+
+def test_markers_within_the_clock_offset_are_not_ordered(trainer, future_times):
+    for step, offset_seconds in [(5, 30), (6, -10)]:
+        path = trainer.directory / f"step_{step}"
+        write_checkpoint(path, step, marker_seconds=time.time() + offset_seconds)
     assert trainer.publish_pending() == []

@@ -5,69 +5,37 @@ import contextlib
 import json
 import re
 import shlex
-import shutil
 from unittest import mock
 
 import pytest
 import torch
 import transformers
-from safetensors.torch import load_file, save_file
+from safetensors.torch import save_file
 
 import weightcast
-from tests.support.cluster import wait_until_async
-from tests.support.tiny_model import write_tiny_model
+from tests.support.learner import (
+    PROMPT,
+    SETTINGS,
+    UP_NAME,
+    Learner,
+    check_refused_updates,
+    read_last_count,
+    save_edited_copy,
+    wait_for_log,
+)
+from tests.support.lora import check_server_adapters
 from tests.support.vllm_fleet import FAULT_ARGUMENT, VLLM_ARGUMENTS, VLLM_COMMAND, open_vllm_fleet
 from weightcast.engines.external.client import UNIX_SOCKET_URL, ServerClient, ServerError
-from weightcast.engines.external.vllm import VllmApi
-from weightcast.engines.vllm_plugin.protocol import PLUGIN_ARGUMENTS, PluginRequest, RankReport
+from weightcast.engines.external.servers.vllm.api import VllmApi
+from weightcast.engines.rank.start_version import find_draft_subdirectory
+from weightcast.engines.vllm_plugin.protocol import PLUGIN_ARGUMENTS
 from weightcast.system.tasks import cancel_tasks
 
 pytestmark = pytest.mark.timeout(560)
 
-PROMPT = list(range(1, 200))
 TWO_RANKS = "--tensor-parallel-size=2"
-UP_NAME = "model.layers.1.mlp.up_proj.weight"
 LONG_ROPE = {"use_long_rope": True, "short_factor": [1.0], "short_mscale": 1.0, "long_mscale": 1.0}
 MIXED_LAYERS = {"sliding_window": 16, "layer_types": ["full_attention", "sliding_attention"]}
-SETTINGS = {
-    "vocab_size": 257,  # vLLM pads it.
-    "hidden_size": 128,
-    "intermediate_size": 256,
-    "num_hidden_layers": 2,
-    "num_attention_heads": 4,
-    "num_key_value_heads": 1,  # Each rank has a copy of it.
-    "max_position_embeddings": 2048,
-    "initializer_range": 0.05,
-    "bos_token_id": 0,
-    "eos_token_id": 0,
-}
-
-
-class Learner:
-    def __init__(self, directory, config) -> None:
-        self.directory = write_tiny_model(directory, 0)
-        for path in directory.glob("model*"):
-            path.unlink()
-        self.model = transformers.AutoModelForCausalLM.from_config(config, dtype=torch.bfloat16)
-        self.model.requires_grad_(False).eval()
-
-    def save_step(self, density: float):
-        for parameter in self.model.parameters():
-            is_changed = torch.rand(parameter.shape) < density
-            parameter += is_changed * 0.1 * torch.randn(parameter.shape)
-        self.model.save_pretrained(self.directory)
-        return self.directory
-
-    async def check_logprobs(self, fleet) -> list[float]:
-        """A step of density 0.02 moves these logprobs by more than 0.1 on average."""
-        status, response = await fleet.api.complete(prompt=PROMPT, max_tokens=1, prompt_logprobs=0)
-        assert status == 200, response
-        positions = zip(response["choices"][0]["prompt_logprobs"][1:], PROMPT[1:], strict=True)
-        logprobs = [position[str(token_id)]["logprob"] for position, token_id in positions]
-        logits = self.model(torch.tensor([PROMPT])).logits[0].float()
-        expected = logits.log_softmax(-1)[range(len(logprobs)), PROMPT[1:]]
-        assert (torch.tensor(logprobs) - expected).abs().mean() < 0.03
-        return logprobs
 
 
 @pytest.fixture
@@ -80,21 +48,6 @@ async def fleet():
 def learner(tmp_path):
     config = transformers.LlamaConfig(**SETTINGS, tie_word_embeddings=True, attention_bias=True)
     return Learner(tmp_path / "model", config)
-
-
-def read_last_count(worker, name: str) -> int:
-    return int(re.findall(rf"\b{name}=(\d+)", worker.read_log())[-1])
-
-
-async def wait_for_log(worker, pattern: str, timeout_seconds: float = 60) -> None:
-    await wait_until_async(lambda: re.search(pattern, worker.read_log()), timeout_seconds)
-
-
-def save_edited_copy(directory, destination, changes):
-    path = shutil.copytree(directory, destination) / "model.safetensors"
-    tensors = load_file(directory / path.name) | changes
-    save_file({name: tensor for name, tensor in tensors.items() if tensor is not None}, path)
-    return destination
 
 
 async def test_patched_engine_equals_one_that_starts_from_the_slot(fleet, learner):
@@ -117,15 +70,13 @@ async def test_patched_engine_equals_one_that_starts_from_the_slot(fleet, learne
     assert await learner.check_logprobs(fleet) == logprobs
 
 
-async def test_server_exits_although_checks_arrive_while_it_stops(fleet, learner):
+async def check_server_exits_although_checks_arrive_while_it_stops(fleet) -> None:
     async def repeat_checks() -> None:
         while server.is_running:
             with contextlib.suppress(ServerError):
                 await VllmApi(client).read_label()
             await asyncio.sleep(0.001)
 
-    await fleet.add_reloading_worker()
-    await fleet.serve_directory(learner.save_step(0.02))
     (server,) = fleet.servers
     client = ServerClient(UNIX_SOCKET_URL, 120, socket_path=fleet.get_socket_path())
     checks = asyncio.create_task(repeat_checks())
@@ -135,46 +86,24 @@ async def test_server_exits_although_checks_arrive_while_it_stops(fleet, learner
     assert exit_status is not None
 
 
-async def test_faults_are_named_and_repaired_before_a_request(fleet, learner, tmp_path):
+async def test_faults_are_named_and_repaired_before_a_request(fleet, learner):
     worker = await fleet.add_reloading_worker(TWO_RANKS, FAULT_ARGUMENT)
     await fleet.serve_directory(learner.save_step(0.02))
     flipped_name = "model.layers.1.mlp.down_proj.weight"
     for path, body, cause in (
         ("/collective_rpc", {"method": "flip_bit", "args": [flipped_name]}, flipped_name),
-        ("/collective_rpc", {"method": "skip_next_patch"}, "model.embed_tokens.weight"),
+        ("/collective_rpc", {"method": "skip_next_patch"}, "layers.0.mlp.gate_up_proj.weight"),
         ("/start_weight_update", None, None),  # As a worker that dies at this point leaves it.
     ):
         await fleet.call_server(path, body)
         await fleet.serve_directory(learner.save_step(0.02))
-        assert cause is None or f"other values in tensors {cause}" in worker.read_log()
+        log = fleet.servers[0].read_log()
+        assert cause is None or re.search(f"repairing parameters: .*{cause}", log)
         await learner.check_logprobs(fleet)
-    for name, tensor, cause in (
-        (UP_NAME, None, "lacks all or part"),
-        ("model.norm.weight", torch.ones(64), "lacks all or part"),
-        ("v_head.weight", torch.ones(8), "does not use"),
-        ("lm_head.weight", torch.ones(257, 128), "does not use"),
-    ):
-        directory = save_edited_copy(learner.directory, tmp_path / name, {name: tensor})
-        await fleet.publish_directory(directory)
-        await wait_for_log(worker, f"{cause}.* {name}")
-    await fleet.serve_directory(learner.save_step(0.02))
-    await learner.check_logprobs(fleet)
-
-
-async def test_parameters_that_vllm_repacks_are_named_and_reloaded(fleet, tmp_path):
-    config = transformers.MixtralConfig(**SETTINGS, num_local_experts=2, num_experts_per_tok=2)
-    learner = Learner(tmp_path / "model", config)
-    worker = await fleet.add_reloading_worker(TWO_RANKS)
-    await fleet.publish_directory(learner.save_step(0.02))
-    await wait_for_log(worker, "w13_weight.*--allow-unverified-reload", 280)
-    worker.command.append("--allow-unverified-reload")
-    worker.restart()
-    await asyncio.to_thread(fleet.cluster.wait_until_listening, [worker])
-    for _ in range(3):
-        await fleet.serve_directory(learner.save_step(0.02))
-        await learner.check_logprobs(fleet)
-    assert re.search(r"cannot verify parameters.*layers\.\*\..*w13_weight", worker.read_log())
-    assert read_last_count(worker, "unverified_parameter_count") == 4
+    body = {"method": "copy_parameter"}
+    await check_refused_updates(
+        fleet, worker, learner, lambda: fleet.call_server("/collective_rpc", body)
+    )
 
 
 async def test_process_with_half_of_a_fused_parameter_gets_no_request(fleet, learner, tmp_path):
@@ -221,11 +150,13 @@ async def test_adapter_runs_on_a_verified_base_model(fleet, learner, tmp_path):
     await learner.check_logprobs(fleet)
 
 
-async def test_chat_template_gets_the_reasoning_content(fleet, learner):
-    template = "{% for message in messages %}{{ message.reasoning_content }}{% endfor %}."
-    (learner.directory / "chat_template.jinja").write_text(template)
-    await fleet.add_reloading_worker()
-    await fleet.serve_directory(learner.save_step(0.02))
+async def test_adapters_share_a_server_with_their_base(fleet, learner, tmp_path):
+    fleet.worker_arguments = ["--max-loaded-adapters=2"]
+    await fleet.add_reloading_worker("--enable-lora", "--max-loras=2", "--tensor-parallel-size=2")
+    await check_server_adapters(fleet, learner, tmp_path)
+
+
+async def check_chat_template_gets_the_reasoning_content(learner) -> None:
     messages = [{"role": "assistant", "content": "a", "reasoning_content": "plan"}]
     async with weightcast.Client() as client:
         token_ids = await client.tokenize([*messages, {"role": "user", "content": "b"}])
@@ -234,15 +165,50 @@ async def test_chat_template_gets_the_reasoning_content(fleet, learner):
     )
 
 
-async def test_grammar_that_ends_before_min_tokens_is_an_error(fleet, learner):
-    await fleet.add_reloading_worker()
-    await fleet.serve_directory(learner.save_step(0.02))
+async def check_logprobs_are_unmasked(fleet, learner) -> None:
+    logits = learner.model(torch.tensor([PROMPT])).logits[0, -1].float()
+    best_id = int(logits.argmax())
+    request = {"prompt": PROMPT, "max_tokens": 1, "logprobs": 0, "temperature": 0}
+    for fields in (
+        {"allowed_token_ids": [7]},
+        {"logit_bias": {"7": 50}},
+        {"min_tokens": 1, "stop_token_ids": [best_id]},
+        {"bad_words": list("abcdefghijklmnopqrstuvwxyz")},
+        {"repetition_penalty": 2, "presence_penalty": 2, "frequency_penalty": 2},
+        {"top_k": 1, "min_p": 0.9, "temperature": 0.5},
+    ):
+        status, response = await fleet.api.complete(**request | fields)
+        assert status == 200, response
+        (choice,) = response["choices"]
+        expected = logits.log_softmax(-1)[choice["token_ids"]].tolist()
+        assert choice["logprobs"]["token_logprobs"] == pytest.approx(expected, abs=0.1), fields
+    for fields in (
+        {"structured_outputs": {"regex": "ab"}},
+        {"response_format": {"type": "json_object"}},
+    ):
+        assert (await fleet.api.complete(**request | fields))[0] == 400
+
+
+async def check_grammars_respect_min_tokens(fleet) -> None:
     request = {"prompt": [1], "max_tokens": 16, "structured_outputs": {"regex": "ab"}}
     status, response = await fleet.api.complete(**request, min_tokens=2)
     assert (status, response["choices"][0]["text"]) == (200, "ab")
     status, response = await fleet.api.complete(**request, min_tokens=8)
     assert status == 400
     assert "min_tokens" in response["error"]["message"]
+
+
+async def test_requests_and_exit_of_one_server(fleet, learner):
+    template = "{% for message in messages %}{{ message.reasoning_content }}{% endfor %}."
+    (learner.directory / "chat_template.jinja").write_text(template)
+    await fleet.add_reloading_worker("--enable-lora")  # It wraps the layers after their load.
+    for _ in range(3):
+        await fleet.serve_directory(learner.save_step(0.02))
+        await learner.check_logprobs(fleet)
+    await check_chat_template_gets_the_reasoning_content(learner)
+    await check_logprobs_are_unmasked(fleet, learner)
+    await check_grammars_respect_min_tokens(fleet)
+    await check_server_exits_although_checks_arrive_while_it_stops(fleet)
 
 
 async def test_layer_without_its_window_gets_no_request(fleet, tmp_path):
@@ -256,18 +222,35 @@ async def test_layer_without_its_window_gets_no_request(fleet, tmp_path):
 
 
 def test_plugin_reports_latent_attention_and_refuses_long_rope_factors():
-    from weightcast.engines.vllm_plugin.transfer import SlotTransferEngine
+    from weightcast.engines.vllm_plugin.transfer import VllmRankHandler
 
     names = [f"model.layers.0.self_attn.{module}.weight" for module in ("kv_b_proj", "o_proj")]
-    engine, report = mock.Mock(model=torch.nn.Module()), RankReport(0)
-    engine.model.weightcast_mapping = mock.MagicMock(parameter_names=names)
-    engine.model.weightcast_mapping.duplicated_tensor_names = []
-    engine.parallel_config.enable_eplb, engine.model_config.use_mla = False, True
-    SlotTransferEngine._run_request(engine, PluginRequest(""), False, report)
-    assert report.unadapted_names == names[:1]
-    vars(engine.model).update(LONG_ROPE, long_factor=[2.0])
+    model, config = torch.nn.Module(), mock.Mock()
+    mapping = mock.MagicMock(parameter_names=names, duplicated_tensor_names=[])
+    config.parallel_config.enable_eplb, config.model_config.use_mla = False, True
+    handler = VllmRankHandler(model, config, mapping)
+    assert handler.list_unadapted_names() == ["lm_head.weight", names[0]]
+    vars(model).update(LONG_ROPE, long_factor=[2.0])
     with pytest.raises(weightcast.ConfigurationError, match="--max-model-len"):
-        SlotTransferEngine._run_request(engine, PluginRequest(""), False, report)
+        handler.check_engine(is_update=False)
+
+
+@pytest.mark.parametrize(
+    ("draft_path", "expected"), [("/model", ""), ("/model/a/b", "a/b"), ("/model2", None)]
+)
+def test_draft_is_in_the_version_if_its_path_is_within_the_targets(draft_path, expected):
+    assert find_draft_subdirectory(draft_path, "/model") == expected
+
+
+def test_release_with_another_hook_is_refused():
+    from weightcast.engines.vllm_plugin.hooks import check_hooks
+
+    check_hooks()
+    with (
+        mock.patch("vllm._custom_ops.create_onednn_scaled_mm", lambda layer: None),
+        pytest.raises(weightcast.ConfigurationError, match="changed _custom_ops:create_onednn"),
+    ):
+        check_hooks()
 
 
 def check_settings(config, **rope_attributes) -> None:

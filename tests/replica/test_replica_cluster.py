@@ -15,7 +15,7 @@ import pytest
 
 import weightcast
 from tests.support.cluster import wait_until
-from tests.support.http_api import compute_tokens, create_weights
+from tests.support.http_api import compute_tokens, create_weights, publish_version
 from weightcast.replica import leader as leader_module
 from weightcast.replica.replica_versions import ReplicaPin
 
@@ -148,7 +148,7 @@ def test_engine_that_needs_the_whole_version_refuses_a_partition(start_cluster):
         origin_count=1, gateway_count=0, partition_count=2, worker_arguments=arguments
     )
     publish_partitions(1, 2, lambda index: index % 2)
-    cause = "only partition 0/2, and this engine needs the whole version"
+    cause = "part of a replica, and this engine needs the whole version"
     wait_until(lambda: cause in str(request_completion(cluster, cluster.workers[0])))
 
 
@@ -291,6 +291,61 @@ def test_standby_replaces_a_member_whose_agent_has_died(
     assert not old_pin.is_valid()
 
 
+def test_lagging_standby_admits_nothing_if_the_origins_name_it(replica_cluster, open_versions):
+    leader, member = map(open_versions, replica_cluster.agents)
+    leader.wait_for_version()
+    leader.pin_current_version().release()
+    replica_cluster.add_agent("--partition=0/2", "--replica=replica0")
+    standby = open_versions(replica_cluster.agents[2])
+    standby.wait_for_version()
+    replica_cluster.agents[2].pause()
+    with weightcast.LocalVersions(replica_cluster.agents[1].data_directory) as member_host:
+        member_host.wait_for_version()
+        old_pin = member_host.pin_version(1)
+        publish_partitions(2, 2, lambda index: index % 2)
+        leader.wait_for_version(2)
+        assert leader.pin_current_version().version == 2
+
+        membership = member._select_membership(None)
+        wrong_membership = membership._replace(leader_address=standby._listen_address)
+        member._select_membership = lambda _: wrong_membership
+        member.announce_changes()
+        wait_until(lambda: standby.leader.members)
+        try:
+            with pytest.raises(weightcast.RequestRefusedError, match="floor_version=2"):
+                standby.pin_current_version()
+        finally:
+            replica_cluster.agents[2].resume()
+        old_pin.release()
+    assert wait_until(lambda: try_pin_current_version(standby)).version == 2
+
+
+@pytest.mark.parametrize("is_admitted", [False, True])
+def test_new_link_permits_the_previous_version_unless_the_next_was_admitted(
+    replica_cluster, open_versions, is_admitted
+):
+    leader, member = map(open_versions, replica_cluster.agents)
+    leader.wait_for_version()
+    leader.pin_current_version().release()
+    leader.report_state(lease_version=1)
+    wait_until(lambda: member.member.leader_state.lease_version and member.member._has_served)
+    publish_partitions(2, 2, lambda index: index % 2)
+    leader.wait_for_version(2)
+    with leader.pin_version(2) as pin:  # An engine pins a version before it fails to load it.
+        if is_admitted:  # The leader then does not know of it, like a standby.
+            pin.wait_until_recorded(60)
+    member.close()
+    wait_until(lambda: not leader.leader.members)
+    open_versions(replica_cluster.agents[1])
+    wait_until(lambda: not leader.describe_wait(1))
+    with leader.pin_version(1):
+        if is_admitted:
+            with pytest.raises(weightcast.RequestRefusedError, match="floor_version=2"):
+                leader.check_admission(1)
+        else:
+            assert leader.check_admission(1) == 2
+
+
 LEADER_SCRIPT = """
 import sys, weightcast
 with weightcast.ReplicaVersions(*sys.argv[1:]) as versions:
@@ -337,3 +392,16 @@ def test_revocation_during_a_check_is_reported_as_one(replica_cluster, open_vers
         pytest.raises(weightcast.PinRevokedError),
     ):
         pin.check()
+
+
+def test_hosts_with_whole_versions_serve_an_unpartitioned_version_as_one_worker(start_cluster):
+    cluster = start_cluster(origin_count=1, partition_count=2, agent_arguments=["--whole-versions"])
+    publish_version(1)
+    cluster.wait_until_serving()
+    response = request_completion(cluster, cluster.gateways[0], 20)
+    assert response["choices"][0]["token_ids"] == compute_tokens(1, "hello", 20, 7)
+    assert request_completion(cluster, cluster.workers[1])["error"]["code"] == "not_replica_leader"
+    with weightcast.LocalVersions(cluster.agents[1].data_directory) as versions:
+        versions.wait_for_version()
+        with versions.pin_current_version() as pin:
+            assert pin.load_tensors()["weight"].data == create_weights(1)

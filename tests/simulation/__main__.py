@@ -3,6 +3,8 @@
 python -m tests.simulation --seed-count 1000        Random faults, on every core.
 python -m tests.simulation --seed 17 --verbose      One run again, with every process's log.
 python -m tests.simulation transfer_campaign        Faults during transfers, without requests.
+python -m tests.simulation storage_campaign         An archive URL, its faults and takeovers.
+python -m tests.simulation model_campaign           Two models and two adapters.
 """
 
 import argparse

@@ -9,6 +9,7 @@ from functools import partial
 from tests.faults.rollbacks import draw_recent_version
 from tests.faults.workload import LoadProfile
 from tests.simulation.cluster import ClusterShape, Server
+from tests.simulation.injector import DiskState
 from tests.simulation.kernel import Machine, Process, kernel
 from tests.simulation.world import World
 from weightcast.config import KIB
@@ -60,8 +61,16 @@ class Campaign:
         self._generator = world.generator
         self._unreliable_origins: list[Server] = []
         self._is_dense = world.generator.choice([None, None, False])  # False makes long chains.
+        self._others = [type(self)(other) for other in world.others.values()]
 
     def run(self, round_count: int) -> None:
+        self._start_clients(1)
+        for other in self._others:
+            other._start_clients(len(self._others))
+            other._world.repeat_function(other._read_archive, 3.0)
+        self._run_rounds(round_count)
+
+    def _start_clients(self, model_count: int) -> None:
         world, generator = self._world, self._generator
         world.start_load(
             LoadProfile(
@@ -73,10 +82,9 @@ class Campaign:
                 max_token_count=generator.choice([12, 30]),
                 step_interval_seconds=self._cluster.shape.step_interval_seconds,
                 probe_interval_seconds=2.0,
-            )
+            ).divide_clients(model_count)
         )
         world.repeat_function(self._attempt_publish, generator.choice([0.5, 1.0, 2.0]))
-        self._run_rounds(round_count)
 
     def _run_rounds(self, round_count: int) -> None:
         world, generator = self._world, self._generator
@@ -106,12 +114,13 @@ class Campaign:
         else:
             agents = generator.sample(cluster.agents, min(len(cluster.agents), 3))
             origins = generator.sample(cluster.origins, generator.choice([1, 1, 2, 3]))
+            model = generator.choice([self, *self._others]) if self._others else self
             candidates = [
                 *map(self._list_host_faults, agents),
                 *map(self._list_origin_faults, origins),
                 self._list_server_faults(generator.choice(cluster.gateways)),
-                self._list_learner_faults(),
-                [self._publish_from_second_learner, self._publish_burst],
+                model._list_learner_faults(),
+                [model._publish_from_second_learner, model._publish_burst],
             ]
             chosen = generator.sample(candidates, generator.randint(1, 5))
             faults = [generator.choice(factories) for factories in chosen]
@@ -209,7 +218,7 @@ class Campaign:
             *self._list_network_faults(server.machine),
         ]
 
-    def _list_disk_faults(self, server: Server) -> list[FaultFactory]:
+    def _list_disk_faults(self, server: Server, *disks: DiskState) -> list[FaultFactory]:
         injector = self._injector
         return [
             partial(self._start_at_random_call, server, partial(inject_fault, target, disk=disk))
@@ -217,14 +226,14 @@ class Campaign:
                 (injector.kill, server),
                 (injector.cut_power, server.machine),
             )
-            for disk in ("old", "empty")
+            for disk in disks
         ]
 
     def _list_host_faults(self, agent: Server) -> list[FaultFactory]:
         servers = self._cluster.get_servers(agent.machine)
         return [
             *self._list_server_faults(agent),
-            *self._list_disk_faults(agent),
+            *self._list_disk_faults(agent, "old", "empty"),
             partial(self._fill_disk, agent),
             partial(self._exhaust_descriptors, agent),
             *2 * [partial(self._damage_memory, agent)],
@@ -243,7 +252,9 @@ class Campaign:
             partial(self._exhaust_descriptors, origin),
         ]
         if origin in self._unreliable_origins:
-            faults += 4 * self._list_disk_faults(origin)
+            faults += 3 * self._list_disk_faults(origin, "old", "empty")
+            # It drops the sessions of a copy, so only this disk has stale ones.
+            faults += 2 * self._list_disk_faults(origin, "reverted")
             faults += 6 * [partial(self._corrupt_recent_pack, origin)]
         return faults
 
@@ -293,9 +304,9 @@ class Campaign:
 class ControlCampaign(Campaign):
     """Rollbacks and revocations race with the publishes and the faults."""
 
-    def run(self, round_count: int) -> None:
+    def _start_clients(self, model_count: int) -> None:
         self._world.repeat_function(self._control_version, self._generator.choice([0.5, 2.0]))
-        super().run(round_count)
+        super()._start_clients(model_count)
 
     def _control_version(self) -> None:
         world, generator = self._world, self._generator

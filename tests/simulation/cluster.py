@@ -1,31 +1,37 @@
 """A cluster of unmodified weightcast processes on the simulated kernel, and its clients."""
 
 import asyncio
+import copy
 import logging
 import random
 from collections.abc import Callable, Container, Coroutine
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import partial
 from hashlib import sha256
 from pathlib import Path
 from typing import Any
 
 from tests.faults.history import (
+    DEFAULT_MODEL,
     LEARNER_DIED,
     LEARNER_HUNG,
     History,
+    ModelSetup,
     Publish,
     Setup,
     get_time,
     group_replicas,
+    list_adapters,
 )
+from tests.faults.models import create_model
 from tests.faults.publishers import HANG_MARGIN_SECONDS, PUBLISH_TIMEOUT_SECONDS
 from tests.faults.reference import Content, create_partition_options, select_partition
 from tests.simulation.kernel import Machine, Process, Thread, kernel
 from tests.simulation.network import network
+from tests.simulation.object_store import ObjectStore
 from tests.simulation.threads import run_coroutine
-from tests.simulation.weights import MixedWeightsBuilder
 from weightcast.agent.process import serve_agent
+from weightcast.cli.origin import THREAD_JOIN_TIMEOUT_SECONDS
 from weightcast.config import KIB, ClusterConfig
 from weightcast.engines.interface import Model
 from weightcast.engines.standin import StandinEngine
@@ -60,6 +66,7 @@ class ClusterShape:
     max_pin_seconds: float = 900.0
     model_bytes: int = 64 * KIB
     archive_limit_bytes: int | None = None
+    has_archive_url: bool = False  # The archive is in `Cluster.store`, not on the origins' disks.
     step_interval_seconds: float = 0.25
     load_seconds: float = 0.0  # At most; above 0, new requests trail the host's current version.
     is_in_place: bool = False  # Engines hold one version, and each load takes `load_seconds`.
@@ -67,6 +74,9 @@ class ClusterShape:
     # Of an agent's cost per byte. At 4, a chunk of 256 KiB costs what a stream's largest read does.
     cpu_time_multiplier: float = 4.0
     saturated_host_count: int = 0  # Inference leaves them no idle time.
+    other_models: tuple[str, ...] = ()  # Every agent and worker also holds these.
+    adapter_count: int = 0  # Of the default model.
+    adapter_bytes: int = 16 * KIB
 
 
 class SimulatedEngine(StandinEngine):
@@ -120,9 +130,11 @@ class Server:
         self.name = name
         self.machine = machine
         self.address = f"{machine.ip_address}:{port}"
+        self.fault_target = self.address  # The history knows only the first origins' addresses.
+        self.generation = 0  # Of an origin: how many clusters have had the archive before its own.
         self.data_directory = ROOT_DIRECTORY / machine.ip_address
         self.process: Process
-        self.unloadable_versions: set[int] = set()  # For a worker's engine.
+        self.unloadable_versions: set[int] = set()  # For a worker's engine of the default model.
         self._serve = serve
         self._request_stop: Callable[[], object] | None = None
 
@@ -177,7 +189,11 @@ class Cluster:
         ]
         self.servers = [*self.origins, *self.agents, *self.workers, *self.gateways]
         self.learner_machine = add_machine("10.0.4.0")
+        if shape.has_archive_url:
+            self.store = ObjectStore(add_machine("10.0.5.0", has_clock_error=False))
+        self.generations: dict[Process, int] = {}  # Of every origin's process.
         self.learners: list[Learner] = []
+        self._views = [self]
         self.weight_hashes: dict[str, list[str]] = {}  # By request ID, then by partition index.
         self.extra_files: Path | None = None
         self.config = ClusterConfig(
@@ -205,20 +221,57 @@ class Cluster:
                 max_pin_seconds=shape.max_pin_seconds,
                 seed=seed,
                 is_in_place=shape.is_in_place,
+                other_models=[
+                    *(
+                        ModelSetup(model=n, model_bytes=shape.model_bytes)
+                        for n in shape.other_models
+                    ),
+                    *list_adapters(shape.adapter_count, DEFAULT_MODEL, shape.adapter_bytes),
+                ],
             )
         )
+
+    def select_model(self, model: str) -> "Cluster":
+        """Return a view with the same servers, and the model's own history and learners."""
+        view = copy.copy(self)
+        view.config, view.history = self.config.select_model(model), self.history.models[model]
+        self._views.append(view)
+        view.learner_machine = add_machine(f"10.0.4.{list(self.history.models).index(model)}")
+        if view.history.base:
+            view.leaders = []
+            view.extra_files = ROOT_DIRECTORY / f"{model}-files"
+            view.extra_files.mkdir()
+            create_model(view.history.setup).write_extra_files(view.extra_files)
+        return view
 
     def get_servers(self, machine: Machine) -> list[Server]:
         """On a host, the agent is first."""
         return [server for server in self.servers if server.machine is machine]
+
+    def add_next_origins(self) -> list[Server]:
+        """Replace `origins` by stopped ones at new addresses, which later processes then use."""
+        previous_origins, self.origins = self.origins, []
+        for index, previous in enumerate(previous_origins):
+            generation = previous.generation + 1
+            machine = add_machine(f"10.{generation}.1.{index}")
+            origin = Server(f"origin-{generation}.{index}", machine, 7400, self._serve_origin)
+            origin.fault_target, origin.generation = previous.fault_target, generation
+            self.origins.append(origin)
+        self.servers[: len(self.origins)] = self.origins
+        for view in self._views:
+            view.origins = self.origins
+            view.config = replace(view.config, origins=tuple(item.address for item in self.origins))
+        return self.origins
 
     def start_learner(self) -> "Learner":
         self.learners.append(Learner(f"learner-{len(self.learners)}", self))
         return self.learners[-1]
 
     async def _serve_origin(self, server: Server, stop: asyncio.Event) -> None:
+        self.generations[server.process] = server.generation
         address, limit_bytes = server.address, self.shape.archive_limit_bytes
         await serve_origin(self.config, address, address, server.data_directory, limit_bytes, stop)
+        kernel.call_later(THREAD_JOIN_TIMEOUT_SECONDS, partial(kernel.kill, server.process))
 
     async def _serve_agent(self, server: Server, stop: asyncio.Event) -> None:
         address, slot_count = server.address, self.shape.max_resident_versions
@@ -226,13 +279,19 @@ class Cluster:
         replica_index, index = divmod(self.agents.index(server), count)
         membership = Partition(index, count), f"replica-{replica_index}" if count > 1 else ""
         await serve_agent(
-            self.config, address, address, server.data_directory, slot_count, "", stop, *membership
+            *(self.config, address, address, server.data_directory, slot_count, "", stop),
+            *membership,
+            models=(DEFAULT_MODEL, *self.shape.other_models),
         )
 
     async def _serve_worker(self, server: Server, stop: asyncio.Event) -> None:
-        engine = create_engine(self.shape, server.unloadable_versions)
-        executor = Executor(server.data_directory, engine, server.address)
-        await serve_worker(self.config, server.address, executor, DRAIN_TIMEOUT_SECONDS, stop)
+        engines = {DEFAULT_MODEL: create_engine(self.shape, server.unloadable_versions)}
+        engines |= {model: create_engine(self.shape, set()) for model in self.shape.other_models}
+        executors = [
+            Executor(server.data_directory, engine, server.address, model=model)
+            for model, engine in engines.items()
+        ]
+        await serve_worker(self.config, server.address, executors, DRAIN_TIMEOUT_SECONDS, stop)
 
     async def _serve_gateway(self, server: Server, stop: asyncio.Event) -> None:
         await serve_gateway(
@@ -254,8 +313,15 @@ class Learner:
         kernel.start_thread(self.process, self._run)
 
     def publish_content(
-        self, request_id: str, content: Content, *, timeout_seconds: float = PUBLISH_TIMEOUT_SECONDS
+        self,
+        request_id: str,
+        content: Content,
+        *,
+        timeout_seconds: float = PUBLISH_TIMEOUT_SECONDS,
+        earliest_start_time: float = 0.0,
     ) -> Publish:
+        if (delay_seconds := earliest_start_time - get_time()) > 0:
+            kernel.sleep(delay_seconds)
         publish = Publish(
             publisher=self.name,
             request_id=request_id,
@@ -281,10 +347,11 @@ class Learner:
         kernel.kill(self.process)
 
     def _run(self) -> None:
-        config, builder = self._cluster.config, MixedWeightsBuilder(self._cluster.shape.model_bytes)
-        partition_count = self._cluster.shape.partition_count
+        config, setup = self._cluster.config, self._cluster.history.setup
+        model, partition_count = create_model(setup), setup.partition_count
         publisher = Publisher(
             config.origins,
+            model=setup.model,
             publish_token=config.publish_token,
             fleet_token=config.fleet_token,
             **create_partition_options(partition_count),
@@ -293,12 +360,14 @@ class Learner:
             kernel.wait_until(lambda: self._requests, self._waiters)
             publish, timeout_seconds = self._requests.pop(0)
             hashers = [sha256() for _ in range(partition_count)]
-            for name, tensor in sorted(builder.build_tensors(publish.content).items()):
+            model.select_content(publish.content)
+            for name, tensor in () if setup.base_model else sorted(model.tensors.items()):
                 hashers[select_partition(partition_count, name)].update(tensor)
             self._cluster.weight_hashes[publish.request_id] = [h.hexdigest() for h in hashers]
             try:
                 published = publisher.publish(
-                    builder.build_tensors(publish.content),
+                    model.tensors,
+                    base=setup.base_model and (setup.base_model, publish.content.base_version),
                     extra_files=self._cluster.extra_files,
                     metadata={"request_id": publish.request_id},
                     allow_schema_change=True,

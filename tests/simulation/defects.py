@@ -7,15 +7,24 @@ import pytest
 from tests.support import log_defects
 from tests.support.log_defects import Defect
 from weightcast.agent.admission_writer import AdmissionWriter
+from weightcast.agent.backfill import Backfill
+from weightcast.agent.history import History
 from weightcast.agent.host import Host
 from weightcast.agent.local_copy import LocalCopy
 from weightcast.agent.log_follower import LogFollower
+from weightcast.agent.log_witness import describe_contradiction
 from weightcast.agent.slot import Slot
 from weightcast.agent.slot_monitor import SlotMonitor
 from weightcast.agent.slot_pool import SlotPool
 from weightcast.agent.updater import Updater
+from weightcast.api.resume_token import verify_resume_token
 from weightcast.api.trajectory import Trajectory
 from weightcast.archive import retention
+from weightcast.archive.objects.ballast import write_with_ballast
+from weightcast.archive.objects.bucket import Bucket
+from weightcast.archive.objects.epochs import write_epoch
+from weightcast.archive.objects.holds import _list_removers
+from weightcast.archive.objects.revocations import write_revocation
 from weightcast.broadcast.chunk_writer import ChunkWriter
 from weightcast.broadcast.link_set import LinkSet
 from weightcast.broadcast.state.pacing import (
@@ -26,26 +35,42 @@ from weightcast.broadcast.state.pacing import (
 from weightcast.broadcast.state.schedule import Schedule
 from weightcast.broadcast.streams import ReceivingStream
 from weightcast.engines.standin import _StandinModel
-from weightcast.fleet.engine_planner import EnginePlanner
-from weightcast.fleet.eviction import HandoffWindow
-from weightcast.fleet.planner import RetentionPlanner, _PlanningRound
-from weightcast.fleet.replicas import fold_reports
+from weightcast.fleet.allocator import Allocator
+from weightcast.fleet.claims import ClaimRound
+from weightcast.fleet.pacing import MovePacer
+from weightcast.fleet.replicas import ReplicaPlanner
+from weightcast.gateway.archive_pins import ArchivePins
 from weightcast.gateway.dispatcher import Dispatcher
+from weightcast.gateway.dispatcher_pool import DispatcherPool
+from weightcast.gateway.model_resolver import ModelResolver
 from weightcast.gateway.worker_link import WorkerLink
 from weightcast.log.client import LogClient
+from weightcast.log.initialization import run_initialization
+from weightcast.log.registry import Registry
 from weightcast.log.replica import Replica
-from weightcast.origin.archive_refill import ArchiveRefill
-from weightcast.origin.archive_retention import ArchiveRetention
-from weightcast.origin.content_service import ContentService
-from weightcast.origin.health import get_health
-from weightcast.origin.log_service import LogService
-from weightcast.origin.session_service import SessionService
-from weightcast.origin.upload_receiver import UploadReceiver
+from weightcast.origin.content.disk.archive import DiskArchive
+from weightcast.origin.content.disk.refill import ArchiveRefill
+from weightcast.origin.content.disk.retention import ArchiveRetention
+from weightcast.origin.content.disk.upload_receiver import UploadReceiver
+from weightcast.origin.content.objects.archive import ObjectArchive
+from weightcast.origin.content.objects.claimant import Claimant
+from weightcast.origin.content.objects.log_archiver import LogArchiver
+from weightcast.origin.content.objects.ownership import Ownership
+from weightcast.origin.content.objects.retention import ObjectRetention
+from weightcast.origin.content.pins.kept_versions import KeptVersions
+from weightcast.origin.fleet.session_service import SessionService
+from weightcast.origin.log.archive_gate import ArchiveGate
+from weightcast.origin.log.service import LogService
+from weightcast.origin.models.health import get_health
 from weightcast.publisher.log_writer import LogWriter
+from weightcast.publisher.revocation import commit_revocation
+from weightcast.publisher.tag_commit import hold_upload
+from weightcast.replica.group_pin import GroupPin
 from weightcast.replica.leader import Leader
 from weightcast.replica.link import ReplicaLink
 from weightcast.replica.member import Member
 from weightcast.sessions.client import SessionClient
+from weightcast.sessions.store import SessionStore
 from weightcast.store.content import ContentStore
 from weightcast.store.deltas import join_deltas
 from weightcast.system import directories
@@ -53,11 +78,13 @@ from weightcast.versions.admission import AdmissionRecord
 from weightcast.versions.local import LocalVersions
 from weightcast.versions.pin import VersionPin
 from weightcast.versions.revocation_check import RevocationCheck
+from weightcast.worker import reconciler
 from weightcast.worker.executor import Executor
 from weightcast.worker.fallback_file import FallbackFile
 from weightcast.worker.generation import Generation
-from weightcast.worker.reload_schedule import ReloadSchedule
+from weightcast.worker.process import _WorkerRoutes
 from weightcast.worker.served_version import ServedVersion
+from weightcast.worker.version_set import VersionSet
 
 
 class SimulatedDefect(NamedTuple):
@@ -72,16 +99,188 @@ class UnitTestedDefect(NamedTuple):
 
 
 SIMULATED_DEFECTS = {
+    # An archive on storage.
+    "record_is_written_unconditionally": SimulatedDefect(
+        "storage_late_record",
+        "P2",
+        [
+            Defect(
+                Bucket.create_object,
+                'mode="create"',
+                'mode="overwrite" if name.startswith("log/") else "create"',
+            )
+        ],
+    ),
+    "copy_adopts_the_claim_of_its_original": SimulatedDefect(
+        "storage_running_original",
+        "one owner",
+        [Defect(Ownership._is_listed, "and self.incarnation in record.claim.members", "")],
+    ),
+    "copy_at_the_same_addresses_writes_no_claim": SimulatedDefect(
+        "storage_copy_at_same_addresses",
+        "one owner",
+        [Defect(Ownership._is_listed, "and self.incarnation in record.claim.members", "")],
+    ),
+    "owner_ignores_a_later_claim": SimulatedDefect(
+        "storage_running_original",
+        "one owner",
+        [Defect(Ownership.observe_record, "if self._is_listed(record):", "if record.claim:")],
+    ),
+    "superseded_origin_never_rejoins": SimulatedDefect(
+        "storage_claim_omits_owner",
+        "liveness",
+        [Defect(ObjectArchive._regain_ownership, "self._archiver.is_superseded", "False")],
+    ),
+    "epoch_is_not_archived": SimulatedDefect(
+        "storage_fence_and_old_disks",
+        "fence",
+        [Defect(write_epoch, "create_with_ballast(", "(")],
+    ),
+    "epoch_is_granted_during_an_outage": SimulatedDefect(
+        "storage_fence_in_outage",
+        "fence",
+        [
+            Defect(
+                ArchiveGate.confirm_request,
+                "await self.archive_epoch(request.epoch)",
+                "await asyncio.gather(self.archive_epoch(request.epoch), return_exceptions=True)",
+            )
+        ],
+    ),
+    "takeover_assumes_no_leases": SimulatedDefect(
+        "storage_host_of_killed",
+        "P5",
+        [Defect(LogArchiver._apply_join, "elif record.head_version and", "elif False and")],
+    ),
+    "stopping_origin_reports_no_hosts": SimulatedDefect(
+        "storage_host_of_stopped",
+        "P5",
+        [Defect(ObjectArchive._record_stop, "bool(self._log.leases.list_records())", "False")],
+    ),
+    "revocation_ignores_an_unknown_predecessor": SimulatedDefect(
+        "storage_revocation_after_takeover",
+        "revocation",
+        [Defect(commit_revocation, "version <= unfenced_version", "False")],
+    ),
+    "ballast_is_never_removed": SimulatedDefect(
+        "storage_restarts_on_full_store",
+        "liveness",
+        [Defect(write_with_ballast, "(names[:1], names[1:])", "()")],
+    ),
+    "clean_restart_needs_space_for_its_claim": SimulatedDefect(
+        "storage_restarts_on_full_store",
+        "liveness",
+        [Defect(Claimant.acquire_ownership, "action.fallback is None", "True")],
+    ),
+    "revocation_is_not_archived": SimulatedDefect(
+        "storage_running_predecessor",
+        "revocation",
+        [Defect(write_revocation, "create_with_ballast(", "(")],
+    ),
+    "marker_of_an_unconfirmed_removal_is_withdrawn": SimulatedDefect(
+        "storage_orphaned_removal",
+        "P2",
+        [Defect(ObjectRetention._withdraw_markers, "in kept_names", "in ()")],
+    ),
+    "marker_name_is_reused": SimulatedDefect(
+        "storage_late_marker_deletion",
+        "P2",
+        [Defect(ObjectRetention._withdraw_markers, "self._marker_nonce =", "_ =")],
+    ),
+    "late_idle_object_counts": SimulatedDefect(
+        "storage_late_idle_object",
+        "P2",
+        [Defect(_list_removers, 'match["time"] in (None, str(write_time))', "True")],
+    ),
+    "replayed_idle_object_counts": SimulatedDefect(
+        "storage_replayed_idle_object",
+        "P2",
+        [Defect(_list_removers, 'match["time"] in (None, str(write_time))', "True")],
+    ),
+    "unmarked_removal_is_forgotten_at_a_restart": SimulatedDefect(
+        "storage_unmarked_removal",
+        "P2",
+        [Defect(ObjectRetention._end_removals, "self._has_unknown_removal or ", "")],
+    ),
+    "storage_retention_ignores_ages": SimulatedDefect(
+        "storage_limit",
+        "P2",
+        [
+            Defect(
+                ObjectRetention._select_old_versions,
+                "= self._horizon.first_protected_version",
+                "= get_version(self._log.head)",
+            )
+        ],
+    ),
     # Control over versions.
+    "archive_ignores_a_gateways_pin": SimulatedDefect(
+        "unreported_evaluation",
+        "P2",
+        [Defect(SessionStore.__init__, "(self.evaluation_counts,)", "()")],
+    ),
+    "lost_archive_pin_is_not_rewritten": SimulatedDefect(
+        "storage_evaluation_and_old_disk",
+        "P2",
+        [
+            Defect(
+                ArchivePins._update_sessions,
+                "writes.append(self._rewrite_session(pin, pin.session))",
+                "pass",
+            )
+        ],
+    ),
     "evaluation_ranks_like_training": SimulatedDefect(
         "evaluation",
-        "P8",
-        [Defect(Trajectory.__init__, "request.constraint.weight_version is not None", "False")],
+        "retention",
+        [Defect(Trajectory.__init__, "request.constraint.is_evaluation", "False")],
     ),
     "rollback_trusts_a_spare_slot": SimulatedDefect(
         "rollback",
         "P1",
-        [Defect(LocalCopy._fill_chunk, "if hash_chunk(", "if True or hash_chunk(")],
+        [Defect(LocalCopy._fill_range, "if not self._data", "if False and self._data")],
+    ),
+    "rebuild_trusts_a_damaged_history": SimulatedDefect(
+        "damaged_history",
+        "P1",
+        [Defect(LocalCopy._fill_range, "if not self._data", "if False and self._data")],
+    ),
+    "restarted_host_fetches_no_history": SimulatedDefect(
+        "damaged_history", "retention", [Defect(Backfill.run, "version > 1", "version < 0")]
+    ),
+    "fill_awaits_no_pending_step": SimulatedDefect(
+        "pending_undo_step",
+        "retention",
+        [Defect(History._is_route_expected, "return is_growing", "return False")],
+    ),
+    "retention_ignores_tags": SimulatedDefect(
+        "tag_race", "P2", [Defect(KeptVersions.find_versions, "in registry.tags", "in ()")]
+    ),
+    "next_cluster_ignores_tags": SimulatedDefect(
+        "storage_tag_race",
+        "P2",
+        [Defect(LogArchiver.join_generation, "accepted=proposal", "accepted=None")],
+    ),
+    "tag_ignores_a_removal": SimulatedDefect(
+        "storage_tag_and_late_removal",
+        "P2",
+        [Defect(hold_upload, "< origins.config.majority_count", "< 0")],
+    ),
+    "lower_pin_limit_applies_at_once": SimulatedDefect(
+        "storage_lowered_pin_limit",
+        "P2",
+        [Defect(Registry.set_max_pin_seconds, "enforced_seconds > seconds", "False")],
+    ),
+    "revocation_awaits_the_initial_pin_limit": SimulatedDefect(
+        "raised_pin_limit",
+        "revocation",
+        [
+            Defect(
+                Replica._record_host,
+                "pin_seconds or self.pin_limit.seconds",
+                "settings.max_pin_seconds",
+            )
+        ],
     ),
     "retention_ignores_a_rollback": SimulatedDefect(
         "rollback_in_full_archive",
@@ -119,7 +318,70 @@ SIMULATED_DEFECTS = {
         "P6",
         [
             Defect(Dispatcher._run_attempts, "worker.serving_version < min_version", "False"),
-            Defect(Trajectory.set_source, "describe_conflict(version)", "describe_conflict(2)"),
+            Defect(
+                Trajectory.set_source,
+                "describe_conflict(pin.model_version)",
+                "describe_conflict(2)",
+            ),
+        ],
+    ),
+    # Named models and adapters.
+    "gateway_routes_to_the_default_model": SimulatedDefect(
+        "crossed_models",
+        "P1",
+        [
+            Defect(
+                DispatcherPool._select_dispatcher,
+                "get_dispatcher(model)",
+                "get_dispatcher(DEFAULT_MODEL)",
+            )
+        ],
+    ),
+    "worker_runs_the_default_model": SimulatedDefect(
+        "crossed_models",
+        "P1",
+        [Defect(_WorkerRoutes.start_generation, "trajectory.request.model", "DEFAULT_MODEL")],
+    ),
+    "session_serves_another_models_request": SimulatedDefect(
+        "crossed_models", "P6", [Defect(DispatcherPool.resolve_model, "if name and", "if 0 and")]
+    ),
+    "empty_catalog_means_one_model": SimulatedDefect(
+        "gateway_without_catalog",
+        "P8",
+        [
+            Defect(ModelResolver.find_model, "not self.catalog.has_synced.is_set()", "False"),
+            Defect(verify_resume_token, "request.has_substitute_model", "False"),
+        ],
+    ),
+    "adapters_share_their_weights": SimulatedDefect(
+        "crossed_models",
+        "P1",
+        [
+            Defect(
+                _StandinModel.start_with_adapter,
+                "self._adapters.get(adapter.digest)",
+                "next(self._adapters.values(), None)",
+            )
+        ],
+    ),
+    "adapter_and_base_share_their_revocations": SimulatedDefect(
+        "revocation_of_one_model",
+        "revocation",
+        [Defect(commit_revocation, "key = derive_revocation_key(", "derive_revocation_key(")],
+    ),
+    "models_share_the_publishers_epoch": SimulatedDefect(
+        "learners_of_each_model",
+        "availability",
+        [
+            Defect(
+                LogClient.acquire_epoch,
+                "self._epoch = await",
+                """if (config := self._origins.config).model != "default":
+            from weightcast.transport.router import Role
+            origins = OriginConnections(config.select_model("default"), Role.PUBLISH)
+            await LogClient(origins).acquire_epoch()
+        self._epoch = await""",
+            )
         ],
     ),
     # Replicas.
@@ -131,18 +393,15 @@ SIMULATED_DEFECTS = {
                 Member._pin_partition,
                 "request.version, request.digest",
                 "self._versions.read_admission_record().current_version",
-            )
+            ),
+            # The wait for the lagging host's floor would also prevent the admission.
+            Defect(GroupPin.apply_member_states, "recorded_version >= self.version", "replica"),
         ],
     ),
     "replica_admits_below_the_lease_of_its_leader": SimulatedDefect(
         "replica_with_lagging_member",
         "P5",
         [Defect(LocalVersions.check_admission, "record.lease_version", "0")],
-    ),
-    "member_ignores_the_digest": SimulatedDefect(
-        "replica_with_restored_origin",
-        "P1",
-        [Defect(Member._pin_partition, "request.digest", "None")],
     ),
     "member_replies_without_checking_its_pin": SimulatedDefect(
         "replica_with_revoked_member",
@@ -154,10 +413,16 @@ SIMULATED_DEFECTS = {
         "P8",
         [Defect(ReplicaLink._monitor_peer, "+= KEEPALIVE_SECONDS", "+= 0")],
     ),
-    "replica_holds_whatever_its_leader_does": SimulatedDefect(
+    "only_a_replicas_leader_gets_its_plan": SimulatedDefect(
         "replica_with_replaced_member",
         "P8",
-        [Defect(fold_reports, "[leader, *members]", "[leader]")],
+        [
+            Defect(
+                ReplicaPlanner.get_plan,
+                "replica.plan and",
+                "not replica.reports[address].state.partition.index and replica.plan and",
+            )
+        ],
     ),
     "hosts_of_a_replica_skip_versions_independently": SimulatedDefect(
         "outpaced_replica",
@@ -166,7 +431,7 @@ SIMULATED_DEFECTS = {
     ),
     # Manifest log and archive.
     "entry_is_accepted_without_its_bytes": SimulatedDefect(
-        "expired_upload", "P2", [Defect(ContentService._can_accept, "return False", "return True")]
+        "expired_upload", "P2", [Defect(DiskArchive.can_accept, "return False", "return True")]
     ),
     "bytes_of_an_undecided_entry_expire": SimulatedDefect(
         "undecided_entry",
@@ -221,7 +486,7 @@ SIMULATED_DEFECTS = {
             Defect(
                 Updater._acquire_staging_slot,
                 "try:\n",
-                "try:\n            await self.retention.free_slot()\n",
+                "try:\n            await self.slot_cache.free_slot()\n",
             )
         ],
     ),
@@ -284,7 +549,7 @@ SIMULATED_DEFECTS = {
     "rebuilt_checksum_is_not_compared": SimulatedDefect(
         "flipped_bit",
         "P1",
-        [Defect(ContentStore.rebuild_chunk, "checksum != row.checksum or", "False and")],
+        [Defect(ContentStore.rebuild_chunk, "if digest != row.digest or (", "if False and (")],
     ),
     "recheck_does_not_revoke": SimulatedDefect(
         "flipped_bit", "P1", [Defect(SlotMonitor._repeat_recheck, "if cause:", "if False:")]
@@ -294,9 +559,9 @@ SIMULATED_DEFECTS = {
         "archive limit",
         [
             Defect(
-                ContentService._compact_oldest_version,
+                DiskArchive._compact_oldest_version,
                 "logger.info(",
-                "store.limit_bytes = (560 + 256) << 10; logger.info(",
+                "store.space.limit_bytes = (560 + 256) << 10; logger.info(",
             )
         ],
     ),
@@ -304,7 +569,11 @@ SIMULATED_DEFECTS = {
     "streams_are_not_paced": SimulatedDefect(
         "returning_inference",
         "P7",
-        [Defect(ReceivingStream._receive_chunk, "self._pacer.wait_for_budget(len(part))", "pass")],
+        [
+            Defect(
+                ReceivingStream._receive_chunk, "self._pacer.wait_for_budget(end - start)", "pass"
+            )
+        ],
     ),
     "own_cpu_time_counts_as_idle_time": SimulatedDefect(
         "inference_during_update",
@@ -346,11 +615,8 @@ SIMULATED_DEFECTS = {
         "slot bound",
         [Defect(SlotPool.__init__, "= max_slot_count", "= max_slot_count + 1")],
     ),
-    "slot_is_refilled_without_the_exclusive_lock": SimulatedDefect(
-        "staging", "P8", [Defect(Slot.try_lock_exclusively, "return False", "return True")]
-    ),
     "paused_worker_blocks_its_host": SimulatedDefect(
-        "paused_worker", "P4", [Defect(Host.evict, "REVOCATION_GRACE_SECONDS", "math.inf")]
+        "paused_worker", "P4", [Defect(Host.evict, "REVOCATION_GRACE_SECONDS", "1e9")]
     ),
     "revocation_is_not_checked_before_a_token": SimulatedDefect(
         "paused_worker",
@@ -365,29 +631,15 @@ SIMULATED_DEFECTS = {
         "P1",
         [Defect(SlotPool.recover_versions, "!= expected_digest", "is None")],
     ),
-    "host_compares_only_version_numbers": SimulatedDefect(
+    "restore_waits_for_no_lease": SimulatedDefect(
+        "restored_origins", "P2", [Defect(run_initialization, "restored.lease_seconds", "0")]
+    ),
+    "host_ignores_a_restore": SimulatedDefect(
         "restored_origins",
-        "P8",
-        [
-            Defect(
-                LogFollower._read_confirming_head,
-                "logged != known",
-                "get_version(head) < known.version",
-            )
-        ],
+        "P4",
+        [Defect(describe_contradiction, "known.version < settings.min_next_version", "False")],
     ),
     # Retention and resumption.
-    "hosts_hand_a_version_to_each_other": SimulatedDefect(
-        "handoff",
-        "retention",
-        [
-            Defect(
-                RetentionPlanner.update_plans,
-                "standby = tuple(",
-                "retained, released = reloads, tuple(host.pin_counts); standby = tuple(",
-            )
-        ],
-    ),
     "attempts_are_not_numbered": SimulatedDefect(
         "handoff", "P8", [Defect(WorkerLink.run_attempt, "next(self._attempt_ids)", "0")]
     ),
@@ -409,8 +661,8 @@ SIMULATED_DEFECTS = {
         "P8",
         [
             Defect(
-                Executor._select_pinned_version,
-                "self._retire_evicted_versions()",
+                VersionSet.select_pinned_version,
+                "self._apply_evictions()",
                 "self._versions.check_admission(version)",
             )
         ],
@@ -418,7 +670,10 @@ SIMULATED_DEFECTS = {
     "lost_version_is_not_reloaded": SimulatedDefect(
         "lost_holder",
         "P8",
-        [Defect(_PlanningRound.assign_retainers, "in lost_versions:", "in ():")],
+        [Defect(ClaimRound._take_holder, "self._add_claim(holder, demand)", "pass")],
+    ),
+    "versions_take_no_turns": SimulatedDefect(
+        "turns", "P8", [Defect(ClaimRound._take_holder, "if seconds is not None:", "if False:")]
     ),
     "pin_age_restarts_at_a_handoff": SimulatedDefect(
         "lost_holder",
@@ -431,7 +686,7 @@ SIMULATED_DEFECTS = {
     "session_write_is_not_confirmed": SimulatedDefect(
         "overlapping_deletion",
         "P6",
-        [Defect(SessionClient._write_record, ", connections))", ", []))")],
+        [Defect(SessionClient.write_record, "if any(", "if True or any(")],
     ),
     "origin_needs_every_peer_to_answer_for_sessions": SimulatedDefect(
         "replaced_session_origin",
@@ -451,7 +706,9 @@ SIMULATED_DEFECTS = {
         "clean_restart", "P5", [log_defects.DEFECTS["clean_stop_saves_no_lease"]]
     ),
     "saved_leases_are_ignored": SimulatedDefect(
-        "clean_restart", "availability", [Defect(LogService.__init__, "=saved_leases", "=None")]
+        "clean_restart",
+        "availability",
+        [Defect(LogService.__init__, "=saved_table.records", "=None")],
     ),
     "fallback_outlives_a_newer_admission": SimulatedDefect(
         "unloadable_head",
@@ -487,53 +744,66 @@ SIMULATED_DEFECTS = {
     "idle_session_gets_no_keeper": SimulatedDefect(
         "lost_keeper",
         "retention",
-        [Defect(EnginePlanner.update_assignments, "if count}", "if False}")],
+        [Defect(Allocator.update_plans, "[*demands, *running]", "running")],
     ),
     "direct_requests_prolong_a_kept_version": SimulatedDefect(
         "direct_load_on_keeper",
         "P4",
         [Defect(Executor._is_late_request, "request.can_hand_off", "True")],
     ),
-    "worker_reloads_only_with_a_permit": SimulatedDefect(
+    "worker_reloads_only_with_a_target": SimulatedDefect(
         "stale_planner",
         "P4",
-        [Defect(ReloadSchedule.is_reload_due, " or now >= self._start_boot_seconds", "")],
+        [Defect(reconciler._Step._leave_version, "now_seconds >= start_seconds or ", "")],
+    ),
+    "keeper_admits_new_requests_indefinitely": SimulatedDefect(
+        "long_request_on_keeper",
+        "P4",
+        [Defect(reconciler.compute_admission_end, "or not serving or", "or True or")],
+    ),
+    "unused_target_never_expires": SimulatedDefect(
+        "stale_keeper",
+        "P4",
+        [Defect(reconciler._Step._leave_version, "item.demand_count or not is_loaded", "True")],
     ),
 }
 
 UNIT_TESTED_DEFECTS = {
+    "hosts_hand_a_version_to_each_other": UnitTestedDefect(
+        "fleet/test_allocator.py::test_two_hosts_never_hand_the_same_version_to_each_other",
+        [Defect(Allocator._update_states, "if version < head_version:", "if False:")],
+    ),
+    "second_copies_outrank_distinct_versions": UnitTestedDefect(
+        "fleet/test_allocator.py::test_distinct_versions_outrank_second_copies",
+        [Defect(ClaimRound.claim_more_holders, "and holder.has_capacity(demand)", "")],
+    ),
+    "burst_keeps_the_handoff_window": UnitTestedDefect(
+        "fleet/test_allocator.py::test_hosts_release_their_surplus_version_before_the_next_publish",
+        [Defect(MovePacer._get_pacing_seconds, "self._interval_seconds / 2", "math.inf")],
+    ),
+    "members_trust_a_stop_that_was_read_before_the_claim": UnitTestedDefect(
+        "storage/test_ownership.py::test_claim_is_replaced_if_its_stopped_predecessor_has_resumed_meanwhile",
+        [Defect(Ownership.plan_join, " and _is_confirmed(view)", "")],
+    ),
     "stalled_hosts_all_fall_back_to_an_origin": UnitTestedDefect(
         "broadcast/test_node.py::test_origin_bounds_its_fallback_links",
         [Defect(LinkSet.accept_link, ">= MAX_LINK_COUNTS[purpose]", "< 0")],
     ),
     "rebuilt_chunk_is_not_verified": UnitTestedDefect(
         "broadcast/test_node.py::test_wrong_base_content_falls_back_to_raw_chunks",
-        [Defect(ContentStore.rebuild_chunk, "checksum != row.checksum or", "False and")],
+        [Defect(ContentStore.rebuild_chunk, "if digest != row.digest or (", "if False and (")],
+    ),
+    "slot_is_refilled_without_the_exclusive_lock": UnitTestedDefect(
+        "agent/test_slot_cache.py::test_local_pin_gets_an_early_notice_until_another_version_drains",
+        [Defect(Slot.try_lock_exclusively, "return False", "return True")],
     ),
     "two_agents_share_a_directory": UnitTestedDefect(
         "versions/test_slots.py::test_second_agent_is_refused",
         [Defect(directories.lock_directory, "fcntl.LOCK_EX", "fcntl.LOCK_SH")],
     ),
-    "second_copies_outrank_distinct_versions": UnitTestedDefect(
-        "fleet/test_planner.py::test_distinct_versions_outrank_second_copies",
-        [
-            Defect(
-                _PlanningRound._vacate_slot, "not self._retainer_counts[claimant_version]", "False"
-            ),
-            Defect(_PlanningRound._compute_quotas, "1 + is_redundant", "self._slot_count"),
-        ],
-    ),
     "handoffs_start_together": UnitTestedDefect(
         "worker/test_executor.py::test_eviction_staggers_handoffs_and_aborts_others_only_when_urgent",
-        [Defect(ServedVersion.retire, "now + fraction *", "now + 0 *")],
-    ),
-    "burst_keeps_the_handoff_window": UnitTestedDefect(
-        "fleet/test_retention_controller.py::test_burst_of_activations_shortens_the_handoff_window",
-        [
-            Defect(
-                HandoffWindow.get_remaining_seconds, "min(self._intervals)", "max(self._intervals)"
-            )
-        ],
+        [Defect(ServedVersion.schedule_handoffs, "+= share_seconds", "+= 0")],
     ),
     "evicting_host_accepts_a_resumption": UnitTestedDefect(
         "worker/test_executor.py::test_eviction_staggers_handoffs_and_aborts_others_only_when_urgent",

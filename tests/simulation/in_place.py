@@ -18,8 +18,8 @@ from tests.simulation.scenarios import (
     create_session,
 )
 from tests.simulation.world import World
-from weightcast.fleet.engine_planner import EnginePlanner
-from weightcast.fleet.keepers import PlannedEngine
+from weightcast.fleet import claims
+from weightcast.fleet.allocator import Allocation, Allocator
 
 SHAPE = {"is_in_place": True, "load_seconds": 0.3, "gateway_count": 1}
 
@@ -38,10 +38,10 @@ IN_PLACE_SCENARIOS = {
 }
 
 
-def advance_all_but_one(world: World, workers: list[Server]) -> Server:
+def advance_all_but_one(world: World, workers: list[Server], is_dense: bool = True) -> Server:
     """Publish a version, wait until all but one of `workers` admit it, and return that one."""
     version, admitted_versions = (
-        world.publish_versions().version,
+        world.publish_versions(is_dense=is_dense).version,
         world.invariants.admitted_versions,
     )
 
@@ -65,26 +65,37 @@ def delete_session(world: World, session_id: str) -> None:
     "lost_keeper_replica", host_count=6, partition_count=2, max_resident_versions=2, **SHAPE
 )
 @add_schedule("lost_keeper_with_standby", host_count=3, **SHAPE)
-def kill_last_keeper(world: World) -> None:
+def kill_last_keeper(world: World, is_dense: bool = True) -> None:
     """The keeper's hosts have reused the slot. Without a spare one, its successor downloads."""
     has_spare_slot = world.cluster.shape.max_resident_versions > 2
+    world.training.has_uniform_updates = True
     cluster, (gateway,) = world.cluster, world.cluster.gateways
     kernel.sleep(HEARTBEAT_WAIT_SECONDS)
     session_id, turns = create_session(world), list[Completion]()
     for _ in range(4):
-        keeper = advance_all_but_one(world, cluster.leaders)
+        keeper = advance_all_but_one(world, cluster.leaders, is_dense)
         turns.append(world.start_request(gateway, 3.0, session_id))
     if world.invariants.counts["reload"] or world.invariants.counts["revocation"]:
         kernel.fail("retention", "a version was reloaded or revoked although no host failed")
     if (keeper.data_directory / "versions/1").exists():
         kernel.fail("retention", "the kept version still occupies a slot")
+    copy_count = sum((w.data_directory / "versions/1").exists() for w in cluster.leaders)
+    if copy_count != (is_dense and has_spare_slot):
+        kernel.fail("retention", f"{copy_count=} with {is_dense=} and {has_spare_slot=}")
     with world.injector.kill(keeper):
         world.wait_for_outcome(turns)
-        advance_all_but_one(world, [worker for worker in cluster.leaders if worker is not keeper])
+        others = [worker for worker in cluster.leaders if worker is not keeper]
+        advance_all_but_one(world, others, is_dense)
         world.wait_for_outcome([world.start_request(gateway, 0.5, session_id)])
     if bool(reload_count := world.invariants.counts["reload"]) == has_spare_slot:
         kernel.fail("retention", f"{reload_count=} from the archive with {has_spare_slot=}")
     delete_session(world, session_id)
+
+
+@add_schedule("lost_keeper_with_undo_log", host_count=3, **SHAPE)
+def kill_last_keeper_after_sparse_updates(world: World) -> None:
+    """No host keeps a standby copy, and the successor rebuilds the version without the archive."""
+    kill_last_keeper(world, is_dense=False)
 
 
 @add_schedule("idle_session_on_keeper", host_count=2, **SHAPE)
@@ -120,36 +131,70 @@ def partition_keeper_from_gateway(world: World) -> None:
 
 @add_schedule("shared_keeper_unreachable", host_count=3, **SHAPE | {"gateway_count": 2})
 def partition_shared_keeper_from_gateway(world: World) -> None:
-    """The second keeper stays, although the first has more requests and room for all."""
+    """The second keeper stays, although the first has more requests and capacity for all."""
     gateway, other_gateway = world.cluster.gateways
     kernel.sleep(HEARTBEAT_WAIT_SECONDS)
     session_id = create_session(world)
     keeper = advance_all_but_one(world, world.cluster.leaders)
     other_turns = [world.start_request(other_gateway, 25.0, session_id) for _ in range(2)]
     turn = world.start_request(gateway, 12.0, session_id)
-    original_method = PlannedEngine.assign_load
     with (
         world.injector.partition(keeper.machine, peers=[gateway.machine]),
-        patch.object(PlannedEngine, "assign_load", autospec=True) as assign_load,
+        patch.object(claims, "Turn", wraps=claims.Turn) as start_turn,
     ):
-        assign_load.side_effect = original_method
-        world.wait_until(lambda: assign_load.called, "P8", "another worker loads the version", 15.0)
+        world.wait_until(lambda: start_turn.called, "P8", "another worker loads the version", 15.0)
         kernel.sleep(2.0)
-        assign_load.reset_mock()
+        start_turn.reset_mock()
         world.wait_for_outcome([turn, *other_turns])
-    if assign_load.called:
+    if start_turn.called:
         kernel.fail("retention", "the version was loaded more than once")
     delete_session(world, session_id)
 
 
+def stop_allocator():
+    return patch.object(Allocator, "update_plans", return_value=Allocation([], {}, [], math.inf))
+
+
+@add_schedule("stale_keeper", host_count=2, **SHAPE)
+def stop_planning_with_a_keeper(world: World) -> None:
+    """The target goes on keeping a version whose session has ended."""
+    versions = world.invariants.admitted_versions
+    kernel.sleep(HEARTBEAT_WAIT_SECONDS)
+    session_id = create_session(world)
+    advance_all_but_one(world, world.cluster.leaders)
+    with stop_allocator():
+        delete_session(world, session_id)
+        world.wait_until(
+            lambda: len(set(versions.values())) == 1,
+            "P4",
+            "the keeper admits the head",
+            ACTIVATION_TIMEOUT_SECONDS - 2.0,
+        )
+
+
+@add_schedule("long_request_on_keeper", host_count=2, **SHAPE)
+def send_new_requests_to_keeper(world: World) -> None:
+    """The history's checker decides whether a new request got the kept version too late."""
+    kernel.sleep(HEARTBEAT_WAIT_SECONDS)
+    keeper = world.cluster.leaders[0]
+    request = world.start_request(keeper, ACTIVATION_TIMEOUT_SECONDS + 8.0)
+    kernel.sleep(HEARTBEAT_WAIT_SECONDS)
+    world.publish_versions()
+    while request.end == math.inf:
+        for worker in world.cluster.leaders:
+            world.start_request(worker, 0.2)
+        kernel.sleep(2.0)
+    world.wait_for_outcome([request])
+
+
 @add_schedule("stale_planner", host_count=4, **SHAPE)
 def stop_planning(world: World) -> None:
-    """The assignments stay as they were during a rollout."""
+    """The targets stay as they were during a rollout."""
     versions = world.invariants.admitted_versions
     kernel.sleep(HEARTBEAT_WAIT_SECONDS)
     world.publish_versions()
     kernel.sleep(0.5)
-    with patch.object(EnginePlanner, "update_assignments", return_value={}):
+    with stop_allocator():
         version = world.publish_versions().version
         world.wait_until(
             lambda: min(versions.values()) >= version,

@@ -1,5 +1,6 @@
 """Faults on a simulated cluster. Each is a context manager that repairs it and records its span."""
 
+import copy
 import logging
 import mmap
 import random
@@ -19,12 +20,15 @@ from tests.simulation.network import MAX_RETRANSMISSION_SECONDS, LinkConditions,
 from tests.support.weights import read_payload_bytes
 from weightcast.agent.host import Host
 from weightcast.format.chunk_table import ChunkRow
+from weightcast.log import storage as log_storage
 from weightcast.store.content import ContentStore
 
 logger = logging.getLogger(__name__)
 
 Direction = Literal["both", "inbound", "outbound"]
-DiskState = Literal["intact", "old", "empty"]
+# "old" is a copy of the snapshot. "reverted" has its content in the original files, so an origin
+# cannot detect it by their birth times.
+DiskState = Literal["intact", "old", "reverted", "empty"]
 Forgery = Literal["row", "payload"]  # The outermost part that matches the changed bytes.
 
 TERMINATION_TIMEOUT_SECONDS = 30.0
@@ -40,12 +44,19 @@ class Injector:
         wrap_function(Host, "open", self._register_host)
         wrap_function(ContentStore, "read_payload", self._read_forged_payload)
 
+    def select_model(self, cluster: Cluster) -> "Injector":
+        """Return a view that records its learners' faults for the model of `cluster`."""
+        view = copy.copy(self)
+        view._cluster = cluster
+        return view
+
     @contextmanager
     def record_fault(
         self, kind: str, servers: Iterable[Server] = (), lasting_seconds: float = 0.0
     ) -> Iterator[None]:
         """The effect may outlast the repair by `lasting_seconds`."""
-        fault = Fault(kind=kind, targets=[server.address for server in servers], start=get_time())
+        targets = [server.fault_target for server in servers]
+        fault = Fault(kind=kind, targets=targets, start=get_time())
         self._cluster.history.add_record(fault)
         logger.info("fault started: kind=%s targets=%s", kind, fault.targets)
         yield
@@ -93,7 +104,7 @@ class Injector:
 
     @contextmanager
     def kill(self, *servers: Server, disk: DiskState = "intact") -> Iterator[None]:
-        """SIGKILL, then restart. For `disk="old"`, call `save_disk` some time before."""
+        """SIGKILL, then restart. For an old or reverted disk, call `save_disk` some time before."""
         with self.record_fault("kill" if disk == "intact" else f"{disk}_disk", servers):
             for server in servers:
                 kernel.kill(server.process)
@@ -134,15 +145,22 @@ class Injector:
         self, machine: Machine, direction: Direction = "both", peers: Sequence[Machine] = ()
     ) -> Iterator[None]:
         """Drop packets between `machine` and `peers` (default: all but the HTTP clients)."""
+        kind = "partition" if direction == "both" else f"{direction}_partition"
+        with self._record_network_fault(kind, machine), self.block_links(machine, direction, peers):
+            yield
+
+    @contextmanager
+    def block_links(
+        self, machine: Machine, direction: Direction, peers: Sequence[Machine]
+    ) -> Iterator[None]:
+        """Like `partition`, but the caller records the fault."""
         excluded = (machine, network.client_machine)
         peers = [peer for peer in peers or network.machines.values() if peer not in excluded]
         links = [(machine, peer) for peer in peers if direction != "inbound"]
         links += [(peer, machine) for peer in peers if direction != "outbound"]
-        kind = "partition" if direction == "both" else f"{direction}_partition"
-        with self._record_network_fault(kind, machine):
-            network.blocked_counts.update(links)
-            yield
-            network.blocked_counts.subtract(links)
+        network.blocked_counts.update(links)
+        yield
+        network.blocked_counts.subtract(links)
 
     @contextmanager
     def degrade_links(self, kind: str, machine: Machine, **conditions: float) -> Iterator[None]:
@@ -194,6 +212,12 @@ class Injector:
         view[self._generator.randrange(len(view) // 2, len(view))] ^= 1
         return lambda: process.is_alive and host.get_data(version) is data
 
+    def damage_history(self, agent: Server) -> None:
+        """Reverse the sign of one change in each undo step. It still decodes."""
+        for step in self._hosts[agent.process].version_store.steps.values():
+            change = step.changes[index := self._generator.randrange(len(step.changes))]
+            step.changes[index] = change._replace(is_subtracted=not change.is_subtracted)
+
     @contextmanager
     def corrupt_pack(self, origin: Server, update_id: str, pattern: bytes = b"") -> Iterator[None]:
         """Flip a bit where `pattern` last occurs, or a random one. The repair flips it back."""
@@ -215,9 +239,9 @@ class Injector:
     def save_disk(self, server: Server) -> None:
         """Take a snapshot: no other thread runs during the copy."""
         server.data_directory.mkdir(0o700, exist_ok=True)  # The server may be starting without one.
-        shutil.rmtree(_get_snapshot_directory(server), ignore_errors=True)
+        shutil.rmtree(get_snapshot_directory(server), ignore_errors=True)
         shutil.copytree(
-            server.data_directory, _get_snapshot_directory(server), copy_function=_copy_file
+            server.data_directory, get_snapshot_directory(server), copy_function=_copy_file
         )
 
     def _register_host(self, open_host: Callable, host: Host) -> Any:
@@ -244,18 +268,39 @@ class Injector:
             if disk != "intact" and server in (*self._cluster.origins, *self._cluster.agents):
                 if server in self._cluster.origins:
                     self._invariants.unreliable_origins.append(server)
-                shutil.rmtree(server.data_directory, ignore_errors=True)
-                if disk == "old":
-                    snapshot_directory = _get_snapshot_directory(server)
+                directory = server.data_directory
+                snapshot_directory = get_snapshot_directory(server)
+                if disk == "reverted":
+                    _remove_new_files(directory, snapshot_directory)
+                else:
+                    shutil.rmtree(directory, ignore_errors=True)
+                if disk != "empty":
                     shutil.copytree(
-                        snapshot_directory, server.data_directory, copy_function=_copy_file
+                        snapshot_directory, directory, copy_function=_copy_file, dirs_exist_ok=True
                     )
         for server in servers:
             server.start()
 
 
-def _get_snapshot_directory(server: Server) -> Path:
+def number_birth_times() -> None:
+    """Real birth times differ between runs, so each log file gets the next number instead."""
+    numbers: dict[tuple[int, int], int] = {}
+
+    def read_number(read_birth_time_ns: Callable[[Path], int], path: Path) -> int:
+        identity = path.stat().st_ino, read_birth_time_ns(path)
+        return numbers.setdefault(identity, len(numbers) + 1)
+
+    wrap_function(log_storage, "read_birth_time_ns", read_number)
+
+
+def get_snapshot_directory(server: Server) -> Path:
     return server.data_directory.with_name(f"{server.name}-snapshot")
+
+
+def _remove_new_files(directory: Path, snapshot_directory: Path) -> None:
+    for path in list(directory.rglob("*")):
+        if path.is_file() and not (snapshot_directory / path.relative_to(directory)).exists():
+            path.unlink()
 
 
 def _copy_file(source: str, destination: str) -> None:

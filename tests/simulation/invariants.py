@@ -8,17 +8,22 @@ import logging
 import os
 from collections import Counter
 from collections.abc import Callable, Iterable
+from pathlib import Path
 from typing import Any
 
+from tests.faults.convergence import PACK_OVERHEAD_BYTES
 from tests.faults.reference import hash_directory_weights
 from tests.simulation.cluster import Cluster, Server
 from tests.simulation.kernel import kernel
 from weightcast.agent.host import Host
 from weightcast.archive.pack import PackFile
 from weightcast.archive.store import ArchiveStore
+from weightcast.config import DEFAULT_MODEL, MODELS_DIRECTORY_NAME, get_model_directory
 from weightcast.format.version_data import VersionData
+from weightcast.log.client import LogClient
 from weightcast.log.entry import LogEntry
 from weightcast.log.replica import Replica
+from weightcast.origin.log.service import LogService
 from weightcast.versions.local import LocalVersions
 
 MAX_VERSION_LAG = 3
@@ -36,23 +41,59 @@ def wrap_function(owner: object, name: str, wrapper: Callable[..., Any]) -> None
     setattr(owner, name, call_wrapper)
 
 
+def _get_model(instance: Any) -> str:
+    if isinstance(instance, LogClient):
+        return instance._origins.config.model
+    parts = (getattr(instance, "directory", None) or instance._directory).parts
+    is_named = MODELS_DIRECTORY_NAME in parts
+    return parts[parts.index(MODELS_DIRECTORY_NAME) + 1] if is_named else DEFAULT_MODEL
+
+
 class Invariants(logging.Handler):
+    """Those of the model of `cluster`."""
+
     def __init__(self, cluster: Cluster) -> None:
         super().__init__()
         self.entries: list[LogEntry] = []  # Those that any origin has learned.
         self.admitted_versions: Counter[str] = Counter()  # The highest, by worker name.
         self.unreliable_origins: list[Server] = []  # They may not have refilled a lost disk.
+        self.pinned_versions: set[int] = set()  # A schedule adds those that its requests name.
+        self.revoked_versions: set[int] = set()  # From the start of a call.
+        self.adapters: list[Invariants] = []
         self.counts: Counter[str] = Counter()
         self._cluster = cluster
         self._chosen_times: list[float] = []
-        self._lost_lease_end_seconds = 0.0
-        wrap_function(Replica, "learn_entry", self._check_entry)
-        wrap_function(LocalVersions, "check_admission", self._check_admission)
-        wrap_function(ArchiveStore, "remove_packs", self._check_removal)
+        self._restore_entry: LogEntry | None = None  # Until an origin has recovered with it.
+        self._lost_versions = range(0)
+        self._model = cluster.history.setup.model
+        wrap_function(LogService, "__init__", self._label_replica)
+        self._wrap_own_method(Replica, "merge_states", self._complete_restore)
+        self._wrap_own_method(Replica, "learn_entry", self._check_entry)
+        self._wrap_own_method(LocalVersions, "check_admission", self._check_admission)
+        self._wrap_own_method(ArchiveStore, "remove_packs", self._check_removal)
         if cluster.shape.archive_limit_bytes:
-            wrap_function(ArchiveStore, "_take_space", self._check_archive_limit)
+            self._wrap_own_method(ArchiveStore, "_take_space", self._check_archive_limit)
         wrap_function(os, "mkdir", self._check_slot_count)
-        wrap_function(Host, "commit", self._check_content)
+        self._wrap_own_method(Host, "commit", self._check_content)
+
+    def _wrap_own_method(self, owner: type, name: str, wrapper: Callable[..., Any]) -> None:
+        """Like `wrap_function`, for the instances that belong to this model."""
+
+        def call_if_own(method: Callable, instance: Any, *arguments: Any, **options: Any) -> Any:
+            if _get_model(instance) == self._model:
+                return wrapper(method, instance, *arguments, **options)
+            return method(instance, *arguments, **options)
+
+        wrap_function(owner, name, call_if_own)
+
+    def _label_replica(
+        self, initialize: Callable, service: LogService, *arguments: Any, **options: Any
+    ) -> None:
+        initialize(service, *arguments, **options)
+        service._replica.directory = service._data_directory
+
+    def _get_directory(self, server: Server) -> Path:
+        return get_model_directory(server.data_directory, self._model)
 
     def createLock(self) -> None:
         self.lock = None
@@ -63,24 +104,46 @@ class Invariants(logging.Handler):
             kernel.fail("exception", f"{kernel.process.name} logged {self.format(record)}")
         return True
 
+    def add_entry(self, entry: LogEntry) -> None:
+        self.check_bytes(entry)
+        self.entries.append(entry)
+        self._chosen_times.append(kernel.now_seconds)
+
     def list_protected_entries(self) -> list[LogEntry]:
         """Return the entries of the versions that a request can still pin."""
         expiry_seconds = kernel.now_seconds - MIN_CLOCK_RATIO * self._cluster.shape.max_pin_seconds
         expired_count = sum(seconds < expiry_seconds for seconds in self._chosen_times)
-        return self.entries[max(expired_count - MAX_VERSION_LAG - 1, 0) :]
+        versions = self.pinned_versions.union(*(item.list_bases() for item in self.adapters))
+        pinned_entries = [self.entries[version - 1] for version in sorted(versions)]
+        entries = pinned_entries + self.entries[max(expired_count - MAX_VERSION_LAG - 1, 0) :]
+        return [entry for entry in entries if entry.version not in self._lost_versions]
 
-    def discard_versions_after(self, version: int) -> None:
-        """For a restore of all origins. A disconnected host admits until its lease ends."""
-        del self.entries[version:], self._chosen_times[version:]
-        self.admitted_versions.clear()
-        lease_seconds = self._cluster.shape.lease_seconds / MIN_CLOCK_RATIO
-        self._lost_lease_end_seconds = kernel.now_seconds + lease_seconds
+    def list_bases(self) -> list[int]:
+        """Return the base versions that requests for this adapter can still pin."""
+        entries = self.list_protected_entries()
+        return [item.base.version for item in entries if item.version not in self.revoked_versions]
+
+    def expect_restore(self, entry: LogEntry) -> None:
+        """`entry` must follow the highest version. The lost ones keep their index in `entries`."""
+        self._restore_entry = entry
+
+    def _complete_restore(
+        self, merge_states: Callable, replica: Replica, *arguments: Any, **options: Any
+    ) -> None:
+        if (entry := self._restore_entry) is not None:
+            self._restore_entry = None
+            self._lost_versions = range(entry.parent_version + 1, entry.version)
+            self.entries.append(entry)
+            self._chosen_times.append(kernel.now_seconds)
+            hashes = self._cluster.weight_hashes
+            hashes[entry.request_id] = hashes[self.entries[entry.rollback_version - 1].request_id]
+        merge_states(replica, *arguments, **options)
 
     def check_bytes(self, entry: LogEntry) -> None:
         origins = self._cluster.origins
         stored_count = sum(
             origin in self.unreliable_origins
-            or (origin.data_directory / "archive" / f"{entry.update_id}.pack").exists()
+            or (self._get_directory(origin) / "archive" / f"{entry.update_id}.pack").exists()
             for origin in origins
         )
         if stored_count <= len(origins) // 2:
@@ -89,7 +152,9 @@ class Invariants(logging.Handler):
     def check_digests(self, entry: LogEntry) -> None:
         """Call it once every origin is healthy."""
         for origin in self._cluster.origins:
-            if (path := origin.data_directory / "archive" / f"{entry.update_id}.pack").exists():
+            if (
+                path := self._get_directory(origin) / "archive" / f"{entry.update_id}.pack"
+            ).exists():
                 with PackFile(path) as pack:
                     if (digests := pack.read_summary().digests) != entry.digests:
                         kernel.fail("P2", f"{origin.name} stores {digests} for {entry}")
@@ -98,22 +163,18 @@ class Invariants(logging.Handler):
         if entry.version <= len(self.entries):
             if entry != self.entries[entry.version - 1]:
                 kernel.fail("P2", f"{entry} replaces {self.entries[entry.version - 1]}")
-        else:
-            self.check_bytes(entry)
-            self.entries.append(entry)
-            self._chosen_times.append(kernel.now_seconds)
+        elif entry != self._restore_entry:
+            self.add_entry(entry)
         learn_entry(replica, entry)
 
     def _check_admission(self, check: Callable, versions: LocalVersions, version: int) -> int:
         """The admission takes effect at some instant of the call, so its start gives the bounds."""
         name = kernel.process.name
         head_version, previous_version = len(self.entries), self.admitted_versions[name]
-        start_seconds = kernel.now_seconds
+        is_lost = version in self._lost_versions
         current_version = check(versions, version)
         self.counts["admission"] += 1
-        if start_seconds < self._lost_lease_end_seconds:
-            return current_version
-        if version > len(self.entries):
+        if version > len(self.entries) or is_lost:
             kernel.fail("P2", f"{name} admits {version=} at {head_version=}")
         if version < previous_version:
             kernel.fail("P3", f"{name} admits {version=} after {previous_version=}")
@@ -129,7 +190,7 @@ class Invariants(logging.Handler):
         commit(host, data, entry)
         if (expected_hashes := self._cluster.weight_hashes.get(entry.request_id)) is None:
             kernel.fail("P2", f"{kernel.process.name} commits {entry}, which nobody published")
-        directory = self._cluster.get_servers(kernel.process.machine)[0].data_directory
+        directory = self._get_directory(self._cluster.get_servers(kernel.process.machine)[0])
         expected_hash = expected_hashes[data.partition.index]
         if hash_directory_weights(directory / "versions" / str(entry.version)) != expected_hash:
             kernel.fail("P1", f"{kernel.process.name} commits other weights than those of {entry}")
@@ -163,7 +224,8 @@ class Invariants(logging.Handler):
         excess_bytes, is_rewriting = measure_excess()
         if byte_count > 0 and min(previous_bytes, excess_bytes) > 0:
             self.counts["write_above_archive_limit"] += 1
-            if not (was_rewriting or is_rewriting):
+            max_bytes = self._cluster.shape.model_bytes + PACK_OVERHEAD_BYTES
+            if not (was_rewriting or is_rewriting) or min(previous_bytes, excess_bytes) > max_bytes:
                 kernel.fail("archive limit", f"{kernel.process.name} stores {excess_bytes=}")
 
     def _check_slot_count(
@@ -175,7 +237,7 @@ class Invariants(logging.Handler):
                 slot_count = sum(
                     len(os.listdir(path))
                     for name in ("slots", "versions")
-                    if (path := agent.data_directory / name).exists()
+                    if (path := self._get_directory(agent) / name).exists()
                 )
                 if slot_count > self._cluster.shape.max_resident_versions:
                     kernel.fail("slot bound", f"{agent.name} has {slot_count=}")

@@ -158,7 +158,8 @@ class Socket:
         return struct.pack("i", value).ljust(length, b"\0") if length else value
 
     def bind(self, address: Any) -> None:
-        if self._get_listener_key(address) in network.listeners:
+        self._listener_key = self._get_listener_key(address)
+        if self._listener_key in network.listeners:
             raise _create_error(errno.EADDRINUSE)
         if self.family == socket.AF_UNIX:
             os.mknod(address)  # The agent recreates a socket whose file is missing.
@@ -166,7 +167,7 @@ class Socket:
 
     def listen(self, backlog: int = 0) -> None:
         self._backlog = deque()
-        network.listeners[self._get_listener_key(self._address)] = self
+        network.listeners[self._listener_key] = self
 
     def accept(self) -> tuple["Socket", Any]:
         self._wait_until(self.is_readable)
@@ -249,7 +250,7 @@ class Socket:
         self._process.resources.pop(self, None)
         del network.sockets[self._descriptor]
         if self._backlog is not None:
-            del network.listeners[self._get_listener_key(self._address)]
+            del network.listeners[self._listener_key]
             for accepted in self._backlog:
                 accepted.close()
         if self._machine.is_powered:
@@ -317,8 +318,8 @@ class Socket:
             self.on_change(self)
 
     def _get_listener_key(self, address: Any) -> tuple[str, object]:
-        if self.family == socket.AF_UNIX:  # A machine has one agent, and so one Unix listener.
-            return self._machine.ip_address, "unix"
+        if self.family == socket.AF_UNIX:  # The address names its directory by a descriptor.
+            return self._machine.ip_address, os.path.realpath(address)
         return address[0], address[1]
 
     def _open_connection(self) -> None:

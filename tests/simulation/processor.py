@@ -70,7 +70,9 @@ class ProcessorModel:
         self, receive: Callable, target: Socket, buffer: Any, max_length: int = 0, flags: int = 0
     ) -> int:
         byte_count = receive(target, buffer, max_length, flags)
-        if flags & socket.MSG_WAITALL and byte_count > 1024:  # A stream's payload.
+        if (
+            flags & (socket.MSG_WAITALL | socket.MSG_DONTWAIT) and byte_count > 1024
+        ):  # A stream's payload.
             self._charge_process(byte_count * RECEIVE_COST)
         return byte_count
 
@@ -81,8 +83,10 @@ class ProcessorModel:
     def _rebuild_chunk(
         self, rebuild: Callable, store: ContentStore, index: int, *arguments: Any
     ) -> None:
-        self._charge_process(store.data.layout.locate_chunk(index).length * REBUILD_COST)
+        length = store.data.layout.locate_chunk(index).length
+        self._charge_process(length * REBUILD_COST)
         rebuild(store, index, *arguments)
+        self._charge_process(length * DIGEST_COST)
 
     def _compare_checksum(self, compare: Callable, row: ChunkRow, content: memoryview) -> bool:
         self._charge_process(len(content) * CHECKSUM_COST)

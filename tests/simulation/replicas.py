@@ -16,7 +16,6 @@ from tests.simulation.scenarios import (
     Scenario,
     add_schedule,
     pin_two_versions,
-    restore_first_version,
 )
 from tests.simulation.world import World
 from weightcast.config import KIB, MIB
@@ -124,18 +123,18 @@ def replace_member_of_the_only_replica(world: World) -> None:
 
 @add_schedule("replica_with_restored_origin", host_count=2, partition_count=2, lease_seconds=1.0)
 def restore_origin_behind_a_member(world: World) -> None:
-    """The member holds a version 2 that the log has replaced with other weights."""
-    cluster, injector, backup_start = world.cluster, world.injector, get_time()
+    """The member holds a version 2 that the restore has lost."""
+    cluster, injector = world.cluster, world.injector
     injector.save_disk(cluster.origins[0])
     world.advance_fleet()
     with injector.pause(cluster.agents[1]):
-        restore_first_version(world, backup_start)
+        version = world.restore_origins(head_version=1)
         kernel.sleep(4.0)
         world.publish_versions()
         kernel.sleep(2.0)
         world.start_request(cluster.leaders[0], 2.0)
         kernel.sleep(2.5)
-    world.wait_until_admitted(2)
+    world.wait_until_admitted(version + 1)
 
 
 @add_schedule("outpaced_replica", host_count=6, partition_count=6, model_bytes=600 * KIB)

@@ -18,16 +18,21 @@ import pytest
 
 from tests.faults import models
 from tests.faults.checker import check_history
+from tests.simulation import storage_claims  # noqa: F401  It adds to STORAGE_SCENARIOS.
+from tests.simulation.archive_pins import ARCHIVE_PIN_SCENARIOS
 from tests.simulation.cluster import add_machine
 from tests.simulation.convergence import CONVERGENCE_SCENARIOS
 from tests.simulation.defects import inject_defect
 from tests.simulation.in_place import IN_PLACE_SCENARIOS
 from tests.simulation.invariants import wrap_function
 from tests.simulation.kernel import Process, kernel
+from tests.simulation.named_models import MODEL_SCENARIOS
 from tests.simulation.network import network
 from tests.simulation.replicas import REPLICA_SCENARIOS
 from tests.simulation.results import Result, Run
 from tests.simulation.scenarios import SCENARIOS
+from tests.simulation.storage import STORAGE_SCENARIOS
+from tests.simulation.tags import TAG_SCENARIOS
 from tests.simulation.weights import MixedWeightsBuilder
 from tests.simulation.world import World
 from weightcast.broadcast.state.topology import STRIPE_COUNT
@@ -36,6 +41,16 @@ from weightcast.store.content import ContentStore
 from weightcast.store.interface import PayloadHeader
 from weightcast.system.randomness import private_random
 
+ALL_SCENARIOS = (
+    SCENARIOS
+    | CONVERGENCE_SCENARIOS
+    | IN_PLACE_SCENARIOS
+    | REPLICA_SCENARIOS
+    | STORAGE_SCENARIOS
+    | ARCHIVE_PIN_SCENARIOS
+    | TAG_SCENARIOS
+    | MODEL_SCENARIOS
+)
 REAL_TIMEOUT_SECONDS = 280.0
 RESULT_FILE_NAME = "result.json"
 # Production log messages that show which paths a run took.
@@ -45,6 +60,8 @@ COUNTED_EVENTS = {
     "evicting at once": "urgent_eviction",
     "revoking unreleased pins": "revocation",
     "reloading from the archive": "reload",
+    "rebuilt version": "rebuild",
+    "discarding damaged history": "damaged_history",
     "refilled version": "archive_refill",
     "rejected chunk": "rejected_chunk",
     "rejected delta": "rejected_delta",
@@ -93,14 +110,13 @@ def _count_payloads(counts: Counter[str]) -> None:
 
 def _simulate(run: Run, is_verbose: bool) -> Result:
     gc.disable()  # A collection runs finalizers, at a time that depends on earlier allocations.
+    os.environ["WEIGHTCAST_ALLOW_PLAINTEXT"] = "1"  # The machines have simulated addresses.
     kernel.generator.seed(f"kernel-{run.seed}")
     private_random.seed(f"processes-{run.seed}")
     random.seed(f"libraries-{run.seed}")
     if run.defect is not None:
         inject_defect(run.defect, pytest.MonkeyPatch())
-    scenario = (SCENARIOS | CONVERGENCE_SCENARIOS | IN_PLACE_SCENARIOS | REPLICA_SCENARIOS)[
-        run.scenario
-    ]
+    scenario = ALL_SCENARIOS[run.scenario]
     world = World(scenario.get_shape(run.seed), run.seed, scenario.timeout_seconds)
     counts = world.invariants.counts
     _count_payloads(counts)

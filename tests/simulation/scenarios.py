@@ -3,6 +3,8 @@
 The seed still decides every delay and thread switch of a schedule.
 """
 
+import asyncio
+import math
 from collections.abc import Callable
 from concurrent.futures import Future
 from contextlib import ExitStack
@@ -10,7 +12,7 @@ from functools import partial
 from typing import Any, NamedTuple
 from unittest.mock import patch
 
-from tests.faults.history import Completion, Publish, Restore, get_time
+from tests.faults.history import Completion, Publish, get_time
 from tests.simulation.campaign import (
     Campaign,
     ControlCampaign,
@@ -22,12 +24,13 @@ from tests.simulation.cluster import ClusterShape, Server
 from tests.simulation.kernel import kernel
 from tests.simulation.processor import DETECTION_SECONDS, WINDOW_SECONDS, strict_machines
 from tests.simulation.world import World
+from weightcast.agent.history import History
 from weightcast.api.trajectory import Trajectory
 from weightcast.archive.pack import PackFile
 from weightcast.config import KIB, MIB
 from weightcast.log.client import LogClient
 from weightcast.log.proposer import Proposer
-from weightcast.origin.upload_receiver import UploadReceiver
+from weightcast.origin.content.disk.upload_receiver import UploadReceiver
 from weightcast.sessions.store import SessionStore
 
 ACTIVATION_TIMEOUT_SECONDS = 30.0  # P4.
@@ -230,6 +233,51 @@ def lose_only_holder(world: World) -> None:
     world.wait_for_outcome([request], "pin_timeout")
 
 
+@add_schedule("damaged_history", gateway_count=1)
+def rebuild_from_damaged_history(world: World) -> None:
+    """A host with an empty disk fetches its history and uses it, until a step of it is wrong."""
+    (gateway,), (agent,) = world.cluster.gateways, world.cluster.agents
+    world.training.has_uniform_updates = True
+    world.publish_versions(5, is_dense=False)
+    with world.injector.kill(agent, *world.cluster.workers, disk="empty"):
+        pass
+    kernel.sleep(4.0)
+    world.wait_for_outcome([world.start_request(gateway, 0.25, weight_version=1)])
+    if world.invariants.counts["reload"]:
+        kernel.fail("retention", "a sparse version was read from the archive")
+    world.injector.damage_history(agent)
+    world.wait_for_outcome([world.start_request(gateway, 0.25, weight_version=3)])
+    require_events(world, "rebuild", "damaged_history", "reload")
+
+
+@add_schedule("pending_undo_step", gateway_count=1)
+def request_version_before_its_step_is_recorded(world: World) -> None:
+    """The fill evicts the previous version, so its only route needs the step that is pending."""
+    create_step, wait_for_version = History._create_step, History.wait_for_version
+
+    async def wait_after_eviction(*arguments: Any) -> Any:
+        await asyncio.sleep(0.05)  # Otherwise the seed decides whether the eviction comes first.
+        return await wait_for_version(*arguments)
+
+    def create_step_slowly(*arguments: Any) -> Any:
+        kernel.sleep(2.0)
+        return create_step(*arguments)
+
+    world.training.has_uniform_updates = True
+    world.publish_versions(4, is_dense=False)
+    kernel.sleep(3.0)
+    with patch.multiple(
+        History, _create_step=create_step_slowly, wait_for_version=wait_after_eviction
+    ):
+        world.publish_versions(1, is_dense=False)
+        kernel.sleep(0.1)
+        request = world.start_request(world.cluster.gateways[0], 0.25, weight_version=1)
+        world.wait_for_outcome([request])
+    if world.invariants.counts["reload"]:
+        kernel.fail("retention", "a sparse version was read from the archive")
+    require_events(world, "rebuild")
+
+
 @add_schedule("evaluation", gateway_count=1)
 def displace_evaluation(world: World) -> None:
     """An evaluation has the only spare slot when a training request comes to need it."""
@@ -241,6 +289,24 @@ def displace_evaluation(world: World) -> None:
         kernel.sleep(HEARTBEAT_WAIT_SECONDS)
         world.advance_fleet()
     world.wait_for_outcome([training, evaluation])
+    if evaluation.end - evaluation.start < 9.0 + 2.0:
+        kernel.fail("retention", "an evaluation ran although training needed the only spare slot")
+
+
+@add_schedule("turns", gateway_count=1)
+def pin_more_versions_than_slots(world: World) -> None:
+    """Four old versions share one host. The short request does not wait for the long ones."""
+    (gateway,), requests = world.cluster.gateways, []
+    for duration_seconds in (16.0, 16.0, 16.0, 4.0):
+        requests.append(world.start_request(gateway, duration_seconds))
+        kernel.sleep(HEARTBEAT_WAIT_SECONDS)
+        world.advance_fleet()
+    world.advance_fleet()
+    world.wait_until(lambda: any(r.end < math.inf for r in requests), "P8", "a request ends", 30.0)
+    if requests[-1].end == math.inf:
+        kernel.fail("P8", "a version got no turn until another version's requests had ended")
+    world.wait_until(lambda: all(r.end < math.inf for r in requests), "P8", "all end", 40.0)
+    world.wait_for_outcome(requests)
 
 
 @add_schedule("minimum_version", gateway_count=1)
@@ -356,7 +422,7 @@ def restart_after_revocation(world: World) -> None:
 
 @add_schedule("deleted_session", origin_count=3, gateway_count=1)
 def restore_origin_that_stored_a_deletion(world: World) -> None:
-    """Two origins store the deletion. One gets its old disk back while the other is down."""
+    """Two origins store the deletion. The disk of one is reverted while the other is down."""
     (gateway,), (first, second, third) = world.cluster.gateways, world.cluster.origins
     session_id = create_session(world)
     kernel.sleep(0.1)
@@ -366,7 +432,7 @@ def restore_origin_that_stored_a_deletion(world: World) -> None:
             world.client.delete_session(gateway.address, session_id)
         ).result()
     with world.injector.kill(first):
-        with world.injector.kill(second, disk="old"):
+        with world.injector.kill(second, disk="reverted"):
             pass
         kernel.sleep(2.5)
         world.start_request(gateway, 0.25, session_id)
@@ -387,12 +453,12 @@ def restore_origin_during_a_deletion(world: World) -> None:
     with ExitStack() as stack:
         with injector.partition(gateway.machine, "outbound", [first.machine]):
             with isolate_first():
-                injector.set_breakpoint(third.process, SessionStore, "merge_record")
+                injector.set_breakpoint(third.process, SessionStore, "merge_block")
                 deletion = world.run_coroutine(
                     world.client.delete_session(gateway.address, session_id)
                 )
                 kernel.sleep(0.1)
-                with injector.kill(third), injector.kill(second, disk="old"):
+                with injector.kill(third), injector.kill(second, disk="reverted"):
                     pass
             kernel.sleep(0.7)
             stack.enter_context(isolate_first())
@@ -468,32 +534,20 @@ def replace_each_origin_in_turn(world: World) -> None:
             replace_origin(origin)
 
 
-def restore_first_version(world: World, backup_start: float) -> None:
-    """Restart every origin from the disk that was saved at version 1."""
-    with world.injector.kill(*world.cluster.origins, disk="old"):
-        kernel.sleep(0.1)
-        world.invariants.discard_versions_after(1)
-        restore_time = get_time()
-    world.history.add_record(
-        Restore(head_version=1, backup_start=backup_start, time=restore_time, end=get_time())
-    )
-
-
 @add_schedule("restored_origins", origin_count=3, host_count=2, gateway_count=1, lease_seconds=1.0)
 def restore_every_origin(world: World) -> None:
-    """One host sees the log go back. The other is paused until the new log has the same head."""
-    cluster, injector, backup_start = world.cluster, world.injector, get_time()
+    """One host follows at once. The other is paused, with a lease, until the log has advanced."""
+    cluster, injector = world.cluster, world.injector
     kernel.sleep(HEARTBEAT_WAIT_SECONDS)
-    for origin in cluster.origins:
-        injector.save_disk(origin)
+    injector.save_disk(cluster.origins[0])
     world.advance_fleet()
     requests = [world.start_request(worker, 20.0) for worker in cluster.workers]
     world.advance_fleet()
     with injector.pause(cluster.agents[1]):
-        restore_first_version(world, backup_start)
-        world.wait_until_admitted(1, cluster.workers[:1])
+        version = world.restore_origins(head_version=1)
+        world.wait_until_admitted(version, cluster.workers[:1])
         world.advance_fleet(2, cluster.workers[:1])
-    world.wait_until_admitted(3)
+    world.wait_until_admitted(version + 2)
     for server in (*cluster.workers, *cluster.gateways):
         world.wait_for_outcome([world.start_request(server, 0.25)])
     world.wait_for_outcome(requests, "version_evicted")

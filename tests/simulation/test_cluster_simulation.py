@@ -21,9 +21,23 @@ SCHEDULES = sorted(
         "replica_campaign",
         "replica_with_restarted_leader",
         "lost_keeper_replica",
+        "lost_keeper_with_standby",
+        "lost_keeper_with_undo_log",
         "idle_session_on_keeper",
         "keeper_unreachable_from_gateway",
         "shared_keeper_unreachable",
+        "storage_fence_and_old_disks",
+        "storage_late_removal",
+        "unreported_evaluation",
+        "direct_evaluation",
+        "storage_direct_evaluation",
+        "ended_evaluation",
+        "adapter_session",
+        "gateway_without_catalog",
+        "isolated_models",
+        "storage_unreported_evaluation",
+        "storage_evaluation_and_takeover",
+        "storage_evaluation_and_old_disk",
         *(defect.scenario for defect in SIMULATED_DEFECTS.values()),
     }
 )
@@ -50,9 +64,19 @@ def get_violations(results: dict[Run, Result]) -> dict[Run, dict[str, str]]:
     return {run: result.violations for run, result in results.items() if result.violations}
 
 
-def test_random_faults_violate_nothing_and_the_seed_determines_the_trace():
+@pytest.mark.parametrize(
+    ("scenario", "seed", "expected_names"),
+    [
+        ("short_campaign", 2, []),
+        ("short_model_campaign", 1, ["gateway invalid_request"]),
+        ("short_storage_campaign", 7, ["storage_write", "fault takeover_of_running_cluster"]),
+    ],
+)
+def test_random_faults_violate_nothing_and_the_seed_determines_the_trace(
+    scenario: str, seed: int, expected_names: list[str]
+):
     first, second = (
-        run_simulations("short_campaign", "--seed=2", "--seed-count=2", PYTHONHASHSEED=hash_seed)
+        run_simulations(scenario, f"--seed={seed}", "--seed-count=2", PYTHONHASHSEED=hash_seed)
         for hash_seed in ("1", "2")
     )
     assert get_violations(first) == {}
@@ -60,7 +84,8 @@ def test_random_faults_violate_nothing_and_the_seed_determines_the_trace():
     assert len(set(trace_hashes.values())) == 2
     assert trace_hashes == {run: result.trace_hash for run, result in second.items()}
     counts = sum((Counter(result.counts) for result in first.values()), Counter())
-    for name in ("fault", "version", "eviction", "session", "fetch", "gateway finished"):
+    common_names = ["fault", "version", "eviction", "session", "fetch", "gateway finished"]
+    for name in common_names + expected_names:
         assert counts[name] > 0, f"no run exercised {name=}"
 
 

@@ -15,12 +15,8 @@ from tests.support.cluster import wait_until
 from tests.support.operations import send_request
 from tests.support.storage import call_origin
 from weightcast.archive.messages import ArchiveEntries
+from weightcast.archive.objects.claims import register_cluster
 from weightcast.archive.objects.log import ArchivedLog
-from weightcast.archive.objects.ownership import (
-    read_heartbeats,
-    read_previous_leases,
-    register_cluster,
-)
 from weightcast.archive.objects.revocations import list_revoked_versions
 from weightcast.errors import (
     ConfigurationError,
@@ -282,26 +278,8 @@ def test_a_superseded_cluster_refuses_rollbacks_and_leases(start_archive):
     request = messages.AcquireLease(read_cluster_id(old), "host", 1, 2, 1.0)
     with pytest.raises(NotReadyError, match="has lost its archive"):
         old.call_origin(old.origins[0], request, messages.Vote)
-    weightcast.revoke_version(1)  # In the new cluster.
+    weightcast.revoke_version(1, previous_cluster_stopped=True)  # In the new cluster.
     wait_until(lambda: read_replica_state(old, 0).acceptor.revoked_versions == (1,))
-
-
-def test_a_new_cluster_waits_for_the_hosts_of_the_previous_one(start_archive):
-    old = start_archive("--lease-seconds=600", origin_count=1)
-    old.publish_dense()
-    request = messages.AcquireLease(read_cluster_id(old), "host", 1, 1, 600.0)
-    old.call_origin(old.origins[0], request, messages.Vote)
-    for _ in range(2):  # The first may have been in flight.
-        heartbeats = read_heartbeats(old.bucket)
-        wait_until(lambda heartbeats=heartbeats: read_heartbeats(old.bucket) != heartbeats)
-    old.kill_cluster()
-    new = start_archive(origin_count=1)
-    new.publish_dense(3)
-    weightcast.revoke_version(2)
-    with pytest.raises(OperationTimeoutError, match="previous-cluster"):
-        weightcast.revoke_version(1, timeout_seconds=2)
-    with pytest.raises(PublishOutcomeUnknownError, match="previous-cluster"):
-        weightcast.roll_back_to(3, timeout_seconds=3)
 
 
 def test_a_superseded_cluster_is_fenced_after_a_restart(start_archive):
@@ -324,14 +302,18 @@ def test_a_publish_whose_record_a_new_cluster_has_taken_is_fenced(start_archive,
     old = start_archive(origin_count=1)
     old.publish_dense()
     origin_proxy.fault = lambda request, forward: (
-        s3.SLOW_DOWN if "/log/" in request.path and request.size > 200 else forward()  # An entry.
+        s3.SLOW_DOWN if "/log/" in request.path and request.size > 2000 else forward()  # The entry.
     )
-    future = old.publisher.publish_async({"w": old.weights[1]["w"] + 1}, timeout_seconds=60)
+    future = old.publisher.publish_async(
+        {"w": old.weights[1]["w"] + 1}, metadata={"padding": 2000 * "x"}, timeout_seconds=60
+    )
     wait_until(lambda: read_replica_state(old, 0).page.head_version == 2)
     take_over_archive(old, start_archive)
     origin_proxy.fault = s3.forward_request
     assert isinstance(future.exception(), PublisherFencedError)
     assert ArchivedLog(old.bucket).find_last_record().head_version == 1
+    result = old.cluster.run_command("rollback", "1", "--timeout-seconds=10")
+    assert "has taken over the archive" in result.stderr  # It does not wait for version 2.
 
 
 def test_a_new_cluster_publishes_at_once_despite_an_earlier_fast_clock(start_archive, monkeypatch):
@@ -339,21 +321,9 @@ def test_a_new_cluster_publishes_at_once_despite_an_earlier_fast_clock(start_arc
     with monkeypatch.context() as patch:
         patch.setattr(log_writer, "time", Mock(wraps=time, time=lambda: time.time() + 3600))
         old.publish_dense(4)
-    old.kill_cluster()
+    old.origins[0].terminate()
     new = start_archive("--lease-seconds=600")
     assert new.publish({"w": np.zeros_like(old.weights[1]["w"])}).version == 5
-
-
-def test_a_stopping_origin_records_that_the_leases_are_released(start_archive):
-    def list_leases():
-        return [record for record in read_previous_leases(archive.bucket) if record.version > 0]
-
-    archive = start_archive(origin_count=1, agent_count=1, workers_per_agent=0)
-    archive.publish_dense()
-    wait_until(list_leases)
-    for process in (*archive.cluster.agents, *archive.origins):
-        process.terminate()
-    assert not list_leases()
 
 
 def test_init_finishes_after_its_only_initialized_origin_has_restarted(start_archive):

@@ -4,9 +4,11 @@ import numpy
 import pytest
 
 import weightcast
-from tests.storage.test_archive_consistency import back_up_origins, restore_origins
+from tests.storage.test_archive_consistency import back_up_origins, refuse_writes, restore_origins
+from tests.support import s3
+from tests.support.cluster import wait_until
 from weightcast.archive.objects.bucket import Bucket
-from weightcast.archive.objects.ownership import read_granted_epoch, write_heartbeat
+from weightcast.archive.objects.epochs import read_highest_epoch, write_epoch
 
 
 def test_a_restore_keeps_the_fence_of_a_repeated_request(start_archive):
@@ -24,9 +26,27 @@ def test_a_restore_keeps_the_fence_of_a_repeated_request(start_archive):
         assert new_publisher.publish({"w": weights["w"] + 2}).version == 2
 
 
-def test_one_heartbeat_or_another_clusters_raises_no_epoch(tmp_path):
+def test_epoch_is_archived_just_after_an_outage_of_the_storage(start_archive, origin_proxy):
+    archive = start_archive("--lease-seconds=1", origin_count=1)
+    weights = {"w": numpy.arange(1000, dtype=numpy.uint16)}
+    archive.publisher.publish(weights, request_id="first")
+    back_up_origins(archive)
+    requests = refuse_writes(origin_proxy, "/")
+    wait_until(lambda: requests)
+    with weightcast.Publisher() as new_publisher:
+        with pytest.raises(weightcast.WeightcastError, match="acquire a publisher epoch"):
+            new_publisher.publish(weights, request_id="first", timeout_seconds=3)
+        origin_proxy.fault = s3.forward_request
+        assert new_publisher.publish(weights, request_id="first").version == 1
+        archive.kill_cluster()
+        restore_origins(archive)
+        with pytest.raises(weightcast.PublisherFencedError):
+            archive.publisher.publish({"w": weights["w"] + 1})
+
+
+def test_epoch_of_another_cluster_fences_nobody(tmp_path):
     (bucket := Bucket(tmp_path.as_uri())).create_directory()
-    for index, epoch in enumerate([5, 900, 7]):
-        write_heartbeat(bucket, index, "cluster", "a,b,c", [], "table", epoch)
-    assert read_granted_epoch(bucket, "cluster", 3) == 7
-    assert read_granted_epoch(bucket, "other", 3) == 0
+    for cluster_id, epoch in [("cluster", 9), ("cluster", 10), ("cluster2", 900)]:
+        write_epoch(bucket, cluster_id, epoch)
+    assert read_highest_epoch(bucket, "cluster") == 10
+    assert read_highest_epoch(bucket, "other") == 0

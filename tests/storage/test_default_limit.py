@@ -7,7 +7,7 @@ from tests.support.storage import StoredArchive
 from weightcast.archive.objects.catalog import ObjectCatalog
 from weightcast.archive.objects.log import ArchivedLog
 from weightcast.archive.retention import PinHorizon
-from weightcast.origin.object_retention import ObjectRetention
+from weightcast.origin.content.objects.retention import ObjectRetention
 
 VERSION_COUNT = 12
 

@@ -230,7 +230,10 @@ def test_rollback_is_refused_if_only_a_minority_has_not_found_the_damage(
     archive.publish_dense(2)
     archive.publisher.close()
     damage_first_object(archive, "segments", 1, "overwritten")
-    program = "from weightcast.origin import object_scrubber as s; s.HISTORY_INTERVAL_SECONDS = 0\n"
+    program = (
+        "from weightcast.origin.content.objects import scrubber as s\n"
+        "s.HISTORY_INTERVAL_SECONDS = 0\n"
+    )
     for origin in archive.origins[1:]:
         archive.restart_with_program(origin, program + "s.HISTORY_BYTES_PER_SECOND = 1 << 26\n")
     wait_until(lambda: all("corrupt pack" in origin.read_log() for origin in archive.origins[1:]))
@@ -257,7 +260,7 @@ async def test_a_pack_that_another_origin_is_removing_is_not_reported(start_arch
     archive.kill_cluster()
     catalog = ObjectCatalog(archive.bucket)
     (name,), _ = await catalog.list_indexes()
-    holds.begin_removals(archive.bucket, [name.update_id], "token")
+    holds.begin_removals(archive.bucket, [name.update_id], "token", "nonce")
     archive.damage_object(min(archive.list_objects("segments")), "missing")
     await catalog.load_packs([name])
     assert not catalog.is_rebuildable(name.update_id)

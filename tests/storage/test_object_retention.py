@@ -11,6 +11,7 @@ from tests.storage.test_archive_consistency import back_up_origins, restore_orig
 from tests.support import s3
 from tests.support.cluster import wait_until
 from tests.support.operations import send_request
+from weightcast.archive.objects import holds
 from weightcast.archive.retention_marks import (
     MARKS_FILE_NAME,
     decode_marks,
@@ -18,7 +19,7 @@ from weightcast.archive.retention_marks import (
     write_marks,
 )
 from weightcast.config import MIB
-from weightcast.origin.content_service import ARCHIVE_DIRECTORY_NAME
+from weightcast.origin.content.service import ARCHIVE_DIRECTORY_NAME
 
 
 def read_saved_marks(archive):
@@ -136,7 +137,7 @@ def test_old_versions_are_removed_while_the_head_is_a_rollback(start_archive):
 
 def test_a_killed_cluster_blocks_only_the_version_that_it_was_removing(start_archive, origin_proxy):
     def refuse_deletion(request, forward):
-        if request.method not in ("POST", "DELETE"):
+        if request.method not in ("POST", "DELETE") or not old.bucket.list_objects("removals"):
             return forward()
         has_begun_deletion.set()
         return s3.SLOW_DOWN
@@ -151,9 +152,10 @@ def test_a_killed_cluster_blocks_only_the_version_that_it_was_removing(start_arc
     wait_until(has_begun_deletion.is_set)
     old.kill_cluster()
     origin_proxy.fault = s3.forward_request
-    old.bucket.remove_objects("heartbeats", ["0"])  # Otherwise `init` watches it for 7 s.
+    # Otherwise `init` watches them for 7 s.
+    old.bucket.remove_objects("heartbeats", list(old.bucket.list_objects("heartbeats")))
 
-    start_archive(origin_count=1)
+    start_archive("--lease-seconds=1", origin_count=1)
 
     assert [weightcast.roll_back_to(version).version for version in (1, 2)] == [8, 9]
     with pytest.raises(weightcast.VersionUnavailableError):  # The origin may be only paused.
@@ -184,3 +186,20 @@ def test_a_restore_keeps_a_version_that_was_pinned_after_the_backup(start_archiv
     wait_until(lambda: len(archive.bucket.list_objects("indexes")) <= 5)
     assert archive.list_objects("indexes", 1) and not archive.list_objects("indexes", 2)
     archive.assert_fetchable(1)
+
+
+def test_a_restart_during_an_unmarked_removal_refuses_only_earlier_versions(start_archive):
+    archive = start_archive(origin_count=1)
+    archive.publish_dense(5)
+    wait_until(lambda: len(archive.list_objects("removers")) == 2)
+    archive.origins[0].terminate()
+    (idle_name,) = (name for name in archive.bucket.list_objects("removers") if ".idle" in name)
+    archive.bucket.remove_objects("removers", [idle_name])
+    archive.origins[0].start()
+    wait_until(lambda: not holds.list_active_removers(archive.bucket))
+    archive.publish_dense()
+    with pytest.raises(weightcast.VersionUnavailableError, match="rollback-bounds/2"):
+        weightcast.roll_back_to(1)
+    assert weightcast.roll_back_to(2).version == 7  # It is older than the latest four.
+    archive.bucket.remove_objects("rollback-bounds", ["2"])
+    assert weightcast.roll_back_to(1).version == 8

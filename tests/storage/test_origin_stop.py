@@ -9,20 +9,21 @@ from pathlib import Path
 import pytest
 
 from tests.storage.test_archive_consistency import read_replica_state
+from tests.support.claims import read_owner_state
 from tests.support.cluster import wait_until
-from weightcast.archive.objects.ownership import read_heartbeat
+from weightcast.archive.objects.log import ArchivedLog, PredecessorState
 from weightcast.devtools.cluster.local import WEIGHTCAST_COMMAND
 from weightcast.log.lease_file import LEASE_FILE_NAME, consume_leases
 
 BLOCKED_IMPORT_PROGRAM = """
 import asyncio
-from weightcast.origin.copy_fence import CopyFence
-CopyFence.take_ownership = lambda _, **options: asyncio.sleep(600)
+from weightcast.origin.content.objects.claimant import Claimant
+Claimant.acquire_ownership = lambda _: asyncio.sleep(600)
 from weightcast.cli.main import main; main()
 """
 FAILED_SCAN_PROGRAM = """
 from weightcast.errors import InsufficientSpaceError
-from weightcast.origin import object_archive
+from weightcast.origin.content.objects import archive as object_archive
 async def verify_records(_):
     raise InsufficientSpaceError("injected error")
 object_archive.LogArchiver.verify_records = verify_records
@@ -35,7 +36,7 @@ def test_inactive_origin_saves_only_a_lease_table_that_it_has_loaded(start_archi
     archive = start_archive(origin_count=1)
     archive.publish_dense()
     (origin,) = archive.origins
-    table_id = wait_until(lambda: read_heartbeat(archive.bucket, 0).lease_table_id)
+    generation_id = ArchivedLog(archive.bucket).find_last_record().generation_id
     origin.kill() if has_crashed else origin.terminate()
     origin.command[: len(WEIGHTCAST_COMMAND)] = [sys.executable, "-c", BLOCKED_IMPORT_PROGRAM]
     origin.start()
@@ -43,20 +44,19 @@ def test_inactive_origin_saves_only_a_lease_table_that_it_has_loaded(start_archi
     wait_until(lambda: read_replica_state(archive, 0).has_saved_leases)
     assert origin.terminate() == 0
     assert (origin.data_directory / LEASE_FILE_NAME).exists() != has_crashed
-    assert consume_leases(origin.data_directory).table_id == ("" if has_crashed else table_id)
+    assert consume_leases(origin.data_directory).generation_id == (
+        None if has_crashed else generation_id
+    )
 
 
 def test_origin_writes_a_last_heartbeat_after_a_failed_scan(start_archive):
     archive = start_archive(origin_count=1)
     (origin,) = archive.origins
-    origin.kill()
-    heartbeat = read_heartbeat(archive.bucket, 0)
     archive.restart_with_program(origin, FAILED_SCAN_PROGRAM)
-    wait_until(lambda: read_heartbeat(archive.bucket, 0) != heartbeat)
     wait_until(lambda: "injected error" in origin.read_log())
-    heartbeat = read_heartbeat(archive.bucket, 0)
+    assert read_owner_state(archive.bucket) is PredecessorState.UNKNOWN
     assert origin.terminate() == 0
-    assert read_heartbeat(archive.bucket, 0) != heartbeat
+    assert read_owner_state(archive.bucket) is PredecessorState.STOPPED_IDLE
 
 
 def is_idle(process_id):
@@ -82,10 +82,11 @@ def test_origin_stops_while_its_storage_stalls(start_archive):
     archive.restart_with_program(
         origin,
         "import os, time\n"
-        "from weightcast.origin import object_archive\n"
+        "from weightcast.origin.content.objects import archive as object_archive\n"
+        "from weightcast.origin.content.objects import heartbeat_writer\n"
         "def write_heartbeat(*arguments):\n"
         f"    while os.path.exists({str(marker_path)!r}): time.sleep(0.05)\n"
-        "object_archive.write_heartbeat = write_heartbeat\n"
+        "heartbeat_writer.write_heartbeat = write_heartbeat\n"
         "object_archive.LAST_HEARTBEAT_TIMEOUT_SECONDS = 2\n",
     )
     marker_path.touch()

@@ -1,76 +1,75 @@
-"""The leases and hosts of an archive's earlier cluster outlast the failures of later clusters."""
+"""Publishes and revocations account for the hosts of the archive's earlier origins."""
+
+import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 import weightcast
-from tests.storage.test_archive_consistency import read_cluster_id, read_replica_state
+from tests.storage.test_archive_consistency import read_cluster_id
+from tests.support.claims import STALL_PROGRAM, read_owner_state, try_acquiring_lease
 from tests.support.cluster import wait_until
 from tests.support.storage import call_origin
-from weightcast.archive.objects.bucket import Bucket
-from weightcast.archive.objects.ownership import (
-    claim_archive,
-    read_heartbeat,
-    read_previous_leases,
-    register_cluster,
-    write_heartbeat,
+from weightcast.archive.objects.claims import register_cluster
+from weightcast.archive.objects.log import ArchivedLog, PredecessorState
+from weightcast.errors import (
+    ArchiveTakenOverError,
+    NotReadyError,
+    OperationTimeoutError,
+    PublishOutcomeUnknownError,
 )
-from weightcast.errors import OperationTimeoutError, PublishOutcomeUnknownError
 from weightcast.log.entry import ClusterSettings
-from weightcast.log.lease_table import UNKNOWN_HOLDER_ID
-from weightcast.log.messages import AcquireLease, InitializeReplica, LeaseRecord, Vote
+from weightcast.log.messages import (
+    InitializeReplica,
+    LogTail,
+    ReadReplicaState,
+    ReadTail,
+    ReplicaState,
+)
+
+DECLARATION = "weightcast revoke 1 --previous-cluster-stopped"
 
 
-def kill_cluster_with_lease(start_archive):
-    """Leave version 1 in the archive, and a heartbeat that names a lease of 600 s on it."""
+def stop_cluster_with_lease(start_archive, *, is_clean):
+    """Leave version 1 in the archive, and a host with a lease of 600 s on it."""
     old = start_archive("--lease-seconds=600", origin_count=1)
     old.publish_dense()
-    old.call_origin(old.origins[0], AcquireLease(read_cluster_id(old), "host", 1, 1, 600.0), Vote)
-    old.kill_cluster()
+    assert try_acquiring_lease(old, duration_seconds=600.0)
+    old.origins[0].terminate() if is_clean else old.kill_cluster()
     return old
-
-
-def abort_init_after_claim(bucket, cluster_id):
-    register_cluster(bucket, cluster_id)
-    assert claim_archive(bucket, cluster_id).cluster_id == cluster_id
 
 
 def assert_previous_host_is_awaited(archive):
     archive.publish_dense(3)
     weightcast.revoke_version(2, timeout_seconds=20)
-    with pytest.raises(OperationTimeoutError, match="previous-cluster"):
+    with pytest.raises(OperationTimeoutError, match=DECLARATION):
         weightcast.revoke_version(1, timeout_seconds=2)
-    with pytest.raises(PublishOutcomeUnknownError, match=r"at most [56]\d\d s .*previous-cluster"):
+    with pytest.raises(PublishOutcomeUnknownError, match=r"at most [56]\d\d s .*granted before"):
         weightcast.roll_back_to(3, timeout_seconds=3)
 
 
-def test_previous_host_is_awaited_after_an_aborted_init(start_archive):
-    abort_init_after_claim(kill_cluster_with_lease(start_archive).bucket, "aborted")
+@pytest.mark.parametrize("is_clean", [False, True])
+def test_new_cluster_waits_for_the_hosts_of_the_previous_one(start_archive, is_clean):
+    stop_cluster_with_lease(start_archive, is_clean=is_clean)
+    new = start_archive("--lease-seconds=2", origin_count=1)
+    assert_previous_host_is_awaited(new)
+    assert new.cluster.run_command(*DECLARATION.split()[1:]).returncode == 0
+
+
+@pytest.mark.parametrize("is_clean", [False, True])
+def test_previous_host_is_awaited_after_an_aborted_init(start_archive, is_clean):
+    stop_cluster_with_lease(start_archive, is_clean=is_clean)
+    start_archive("--lease-seconds=2", origin_count=1).kill_cluster()
     assert_previous_host_is_awaited(start_archive(origin_count=1))
 
 
-def test_heartbeats_of_all_earlier_clusters_count_until_the_owner_writes_one(tmp_path):
-    bucket = Bucket(tmp_path.as_uri())
-    bucket.create_directory()
-    write_heartbeat(bucket, 0, "second", "b0", [LeaseRecord("", 0, 7, 600.0)], "table")
-    records = [LeaseRecord("", 0, 3, 60.0), LeaseRecord("", 0, -1, 900.0)]
-    write_heartbeat(bucket, 1, "first", "a0,a1", records, "table")
-    abort_init_after_claim(bucket, "owner")
-    assert read_previous_leases(bucket) == [
-        LeaseRecord("previous-cluster-0", 0, 3, 600.0),
-        LeaseRecord("previous-cluster-0", 0, -1, 900.0),
-    ]
-    write_heartbeat(bucket, 0, "owner", "c0", [], "table")
-    assert read_previous_leases(bucket) == []
-
-
+@pytest.mark.parametrize("is_clean", [False, True])
 @pytest.mark.parametrize("origin_count", [1, 3])
 def test_previous_host_outlasts_a_crash_of_origins_with_shorter_settings(
-    start_archive, origin_count
+    start_archive, origin_count, is_clean
 ):
-    kill_cluster_with_lease(start_archive)
+    stop_cluster_with_lease(start_archive, is_clean=is_clean)
     new = start_archive("--lease-seconds=2", "--max-pin-seconds=1", origin_count=origin_count)
-    cluster_id = read_cluster_id(new)
-    wait_until(lambda: read_heartbeat(new.bucket, 0).cluster_id == cluster_id)
     new.kill_cluster()
     for origin in new.origins:
         origin.start()
@@ -78,8 +77,9 @@ def test_previous_host_outlasts_a_crash_of_origins_with_shorter_settings(
     assert_previous_host_is_awaited(new)
 
 
-def test_previous_host_is_awaited_by_an_origin_that_restarted_during_init(start_archive):
-    kill_cluster_with_lease(start_archive)
+@pytest.mark.parametrize("is_clean", [False, True])
+def test_previous_host_is_awaited_by_an_origin_that_restarted_during_init(start_archive, is_clean):
+    stop_cluster_with_lease(start_archive, is_clean=is_clean)
     new = start_archive(origin_count=1, should_initialize=False)
     register_cluster(new.bucket, "new")  # The previous process has handled `PrepareStorage`.
     settings = ClusterSettings("new", 60.0, 900.0, 1, archive_url=new.url)
@@ -88,14 +88,83 @@ def test_previous_host_is_awaited_by_an_origin_that_restarted_during_init(start_
     assert_previous_host_is_awaited(new)
 
 
-def test_a_crash_inherits_no_record_that_the_unknown_hosts_cover(start_archive):
+def test_nothing_waits_after_a_cluster_has_stopped_without_hosts(start_archive):
+    old = start_archive("--lease-seconds=600", agent_count=1, workers_per_agent=0)
+    old.publish_dense(4)
+    old.wait_for_hosts(4)
+    assert read_owner_state(old.bucket) is PredecessorState.UNKNOWN
+    for process in (*old.cluster.agents, *old.origins):
+        process.terminate()
+    assert read_owner_state(old.bucket) is PredecessorState.STOPPED_IDLE
+    start_archive("--lease-seconds=600").publish_dense()
+    weightcast.revoke_version(1)
+
+
+def test_revocation_is_unconfirmed_while_a_superseded_cluster_lacks_its_storage(start_archive):
+    settings = "--lease-seconds=1", "--max-pin-seconds=0.5"
+    old = start_archive(*settings, origin_count=1)
+    old.publish_dense(2)
+    marker_path = old.directory / "outage"
+    old.restart_with_program(old.origins[0], STALL_PROGRAM.format(marker_path=str(marker_path)))
+    marker_path.touch()
+    new = start_archive(*settings, origin_count=1)
+    time.sleep(2)  # Every lease from before the takeover ends, and so do its host's requests.
+    assert try_acquiring_lease(old)
+    for _ in range(2):
+        result = new.cluster.run_command("revoke", "1")
+        assert result.returncode != 0 and DECLARATION in " ".join(result.stderr.split())
+        new.origins[0].restart()  # The next generation knows no more.
+    with pytest.raises(weightcast.WeightcastError):
+        old.publisher.publish(old.weights[1], timeout_seconds=2)
+    marker_path.unlink()
+    wait_until(lambda: not try_acquiring_lease(old))
+    assert ArchivedLog(old.bucket).find_last_record().head_version == 2
+    weightcast.revoke_version(1, previous_cluster_stopped=True)
+
+
+def test_origin_that_resumes_after_a_takeover_grants_no_lease_and_reports_no_head(
+    start_archive, origin_proxy
+):
+    def delay_request(request, forward):  # So the requests precede the storage's first reply.
+        time.sleep(0.5)
+        return forward()
+
+    old = start_archive(origin_count=1)
+    old.publish_dense()
+    (origin,), request = old.origins, ReadTail(read_cluster_id(old))
+    origin.pause()
+    start_archive(origin_count=1).publish_dense()
+    origin_proxy.fault = delay_request
+    with ThreadPoolExecutor() as pool:
+        lease = pool.submit(try_acquiring_lease, old)
+        tail = pool.submit(call_origin, old, 0, request, LogTail)
+        origin.resume()
+    assert not lease.result()
+    assert isinstance(tail.exception(), NotReadyError | weightcast.PublisherFencedError)
+    config = old.cluster.config
+    with pytest.raises(ArchiveTakenOverError, match="has taken over the archive"):
+        weightcast.find_versions(origins=config.origins, fleet_token=config.fleet_token)
+
+
+def test_leases_are_granted_throughout_a_stall_of_the_storage(start_archive):
     archive = start_archive(origin_count=1)
     archive.publish_dense()
-    request = AcquireLease(read_cluster_id(archive), "host", 1, 1, 60.0)
-    archive.call_origin(archive.origins[0], request, Vote)
-    archive.kill_cluster()
-    assert read_previous_leases(archive.bucket)
-    archive.origins[0].start()
-    archive.wait_for_origins()
-    holder_ids = {record.holder_id for record in read_replica_state(archive, 0).leases}
-    assert holder_ids == {UNKNOWN_HOLDER_ID}
+    marker_path = archive.directory / "outage"
+    program = STALL_PROGRAM.format(marker_path=str(marker_path))
+    archive.restart_with_program(archive.origins[0], program)
+    marker_path.touch()
+    for _ in range(30):  # It outlasts the validity of the last answered check.
+        assert try_acquiring_lease(archive)
+        time.sleep(0.2)
+    marker_path.unlink()
+
+
+def test_successor_outwaits_a_lease_that_is_granted_just_after_its_claim(start_archive):
+    old = start_archive("--lease-seconds=600", origin_count=1)
+    old.publish_dense(4)
+    old.kill_cluster()
+    start_seconds = time.monotonic() + 7  # The claim follows the watch of the heartbeats.
+    new = start_archive("--lease-seconds=600", origin_count=1)
+    state = call_origin(new, 0, ReadReplicaState(1), ReplicaState)
+    (lease,) = (item for item in state.leases if item.version > 0)
+    assert lease.remaining_seconds > 605 - (time.monotonic() - start_seconds)

@@ -31,7 +31,7 @@ from weightcast.format.digest import hash_chunk
 from weightcast.format.encoding import Encoding
 from weightcast.log.entry import LogEntry
 from weightcast.publisher import segment_writer
-from weightcast.publisher.encoder_pool import EncoderPool
+from weightcast.publisher.window_encoder import WindowEncoder
 
 
 def test_throttling_cut_uploads_and_lost_replies_are_retried(start_archive, proxy, origin_proxy):
@@ -219,10 +219,13 @@ def test_a_payload_damaged_in_the_learner_loses_no_later_version(
         digest = hash_chunk(payload) if is_digest_recomputed else result.row.payload_digest
         return result._replace(payload=payload, row=result.row._replace(payload_digest=digest))
 
-    archive, run_job = start_archive(), EncoderPool.run_job
+    def encode_damaged_window(*arguments, **options):
+        return list(map(damage_result, encode_window(*arguments, **options)))
+
+    archive, encode_window = start_archive(), WindowEncoder.encode_window
     archive.publish_dense()
     with monkeypatch.context() as patch:
-        patch.setattr(EncoderPool, "run_job", lambda *items: [*map(damage_result, run_job(*items))])
+        patch.setattr(WindowEncoder, "encode_window", encode_damaged_window)
         archive.publish_sparse()
     archive.publish_sparse(2)
     archive.assert_fetchable(*range(2 + is_digest_recomputed, 5))

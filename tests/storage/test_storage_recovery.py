@@ -1,5 +1,6 @@
 """Publishing recovers from a full storage, a power loss, damaged log records and bad settings."""
 
+import fnmatch
 import json
 import os
 import threading
@@ -8,10 +9,11 @@ from unittest.mock import AsyncMock, Mock
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 import weightcast
-from tests.storage.test_lease_grants import STALL_PROGRAM
 from tests.support import s3
+from tests.support.claims import STALL_PROGRAM, STORAGE_FULL, refuse_every_write
 from tests.support.cluster import wait_until
 from tests.support.operations import read_metrics, send_request
 from tests.support.storage import call_origin
@@ -24,6 +26,7 @@ from weightcast.archive.messages import (
 )
 from weightcast.archive.objects import holds
 from weightcast.archive.objects.bucket import Bucket
+from weightcast.archive.objects.log import ArchivedLog
 from weightcast.archive.objects.packs import parse_pack_names
 from weightcast.archive.retention import PinHorizon
 from weightcast.archive.retention_marks import RetentionMarks, decode_marks, encode_marks
@@ -37,14 +40,8 @@ from weightcast.errors import (
 )
 from weightcast.format.manifest import MIN_CHUNK_SIZE, FileSpec, Manifest
 from weightcast.log.entry import ClusterSettings
-from weightcast.origin.object_archive import ObjectArchive
+from weightcast.origin.content.objects.archive import ObjectArchive
 from weightcast.transport.connection import Empty
-
-STORAGE_FULL = s3.Response(507, b"<Error><Code>XMinioStorageFull</Code></Error>")
-
-
-def refuse_every_write(request, forward):
-    return STORAGE_FULL if request.method == "PUT" else forward()
 
 
 def read_log_objects(archive):
@@ -74,7 +71,7 @@ def test_an_origin_starts_with_an_empty_last_record(start_archive):
     archive.bucket.write_object(max(expected), [b""])
     archive.origins[0].start()
     archive.wait_for_origins()
-    assert read_log_objects(archive) == expected
+    assert list(read_log_objects(archive).items())[:-1] == list(expected.items())  # And a claim.
     archive.publish_sparse()
     archive.assert_fetchable()
 
@@ -91,16 +88,18 @@ def test_missing_and_corrupt_records_are_written_again(start_archive):
 def test_consecutive_missing_records_with_claims_are_written_again(start_archive):
     old = start_archive(origin_count=1)
     old.publish_dense()
-    old.kill_cluster()
-    old.bucket.remove_objects("heartbeats", ["0"])  # Otherwise `init` watches it for 7 s.
+    old.origins[0].terminate()
     archive = start_archive("--max-pin-seconds=0.5", origin_count=1)
     archive.publish_dense(2)
-    expected = read_log_objects(archive)
+    names, log = list(read_log_objects(archive)), ArchivedLog(archive.bucket)
+    expected = list(map(log.read_record, log.list_numbers()))
+    # The origin cannot derive the members of another generation's claim.
+    expected[:2] = (replace(record, generation=None, claim=None) for record in expected[:2])
     archive.origins[0].pause()
-    for name in list(expected)[:-1]:
+    for name in names[:-1]:
         archive.damage_object(name, "missing")
     archive.origins[0].resume()
-    wait_until(lambda: read_log_objects(archive) == expected)
+    wait_until(lambda: list(map(log.find_record, log.list_numbers())) == expected)
 
 
 def test_a_full_storage_loses_its_old_versions_and_failed_uploads(
@@ -113,7 +112,8 @@ def test_a_full_storage_loses_its_old_versions_and_failed_uploads(
         STORAGE_FULL if "/indexes/" in request.path else forward()
     )
     archive.origins[0].command.append("--archive-limit-bytes=1")
-    archive.origins[0].restart()
+    archive.origins[0].terminate()
+    archive.origins[0].start()
     for _ in range(2):
         with pytest.raises(InsufficientSpaceError):
             archive.publish_dense()
@@ -139,6 +139,25 @@ def test_a_removal_from_a_full_storage_delays_only_rollbacks_to_old_versions(sta
     assert weightcast.roll_back_to(1).version == 7
 
 
+def test_a_replayed_write_of_an_idle_object_leaves_its_remover_active(start_archive, monkeypatch):
+    """The removal follows the first write at once, and times have the resolution of S3."""
+    bucket = start_archive(origin_count=1).bucket
+    list_write_times = bucket.list_write_times
+    monkeypatch.setattr(
+        bucket,
+        "list_write_times",
+        lambda prefix: {n: v // 1000 for n, v in list_write_times(prefix).items() if "abc.0" in n},
+    )
+    holds.write_idle_remover(bucket, "abc.0")
+    assert not holds.list_active_removers(bucket, "abc.0")
+    (idle_name,) = fnmatch.filter(bucket.list_objects("removers"), "abc.0-*.idle")
+    monkeypatch.setattr(holds, "create_with_ballast", Mock(side_effect=InsufficientSpaceError("")))
+    holds.begin_removals(bucket, ["0" * 32], "abc.0", "0")
+    bucket.create_object(f"removers/{idle_name}", b"")
+    with pytest.raises(NotReadyError, match=r"removers/abc\.0-"):
+        holds.exclude_unmarked_removal(bucket, 1)
+
+
 def test_a_partial_full_copy_is_removed_while_publishes_fail(start_archive, proxy):
     archive = start_archive("--max-pin-seconds=0.5", origin_count=1)
     archive.publish_dense()
@@ -152,7 +171,10 @@ def test_a_partial_full_copy_is_removed_while_publishes_fail(start_archive, prox
     wait_until(lambda: not archive.bucket.list_objects(name.segment_prefix))
 
 
-def test_a_restarted_origin_withdraws_its_removal_markers(start_archive, origin_proxy):
+def test_a_restarted_origin_withdraws_only_the_markers_of_removed_versions(
+    start_archive, origin_proxy
+):
+    """A deletion that the killed process has sent may still take effect."""
     archive = start_archive(
         "--max-pin-seconds=0.5",
         "--lease-seconds=1",
@@ -166,10 +188,16 @@ def test_a_restarted_origin_withdraws_its_removal_markers(start_archive, origin_
     wait_until(lambda: archive.list_objects("removals", 1))
     archive.kill_cluster()
     origin_proxy.fault = s3.forward_request
+    (marker_name,) = archive.bucket.list_objects("removals")
+    stale_name = f"{'0' * 32}-{marker_name.partition('-')[2]}"
+    archive.bucket.create_object(f"removals/{stale_name}", b"")
     archive.origins[0].command.remove("--archive-limit-bytes=1")
     archive.origins[0].start()
-    wait_until(lambda: not archive.list_objects("removals"))
-    assert weightcast.roll_back_to(1).version == 6
+    wait_until(lambda: list(archive.bucket.list_objects("removals")) == [marker_name])
+    with pytest.raises(weightcast.VersionUnavailableError, match="is being removed"):
+        weightcast.roll_back_to(1)
+    assert weightcast.roll_back_to(2).version == 6
+    archive.assert_fetchable(1)
 
 
 @pytest.mark.parametrize(
@@ -234,9 +262,7 @@ def test_a_scan_does_not_clear_the_error_of_failing_writes(start_archive, origin
 def test_a_stalled_storage_is_reported(start_archive):
     archive = start_archive(origin_count=1)
     (origin,), marker_path = archive.origins, archive.directory / "stall"
-    program = STALL_PROGRAM.format(
-        marker_path=str(marker_path), timeout_seconds=1, read_age_seconds=1
-    )
+    program = STALL_PROGRAM.format(marker_path=str(marker_path))
     program += "from weightcast.system import tasks; tasks.WRITE_STALL_SECONDS = 0.1\n"
     archive.restart_with_program(origin, program)
     marker_path.touch()
@@ -279,7 +305,7 @@ def test_a_new_cluster_keeps_the_ages_of_the_versions(start_archive):
     old.publish_dense()
     wait_until(lambda: b'"head_version":6' in (old.bucket.read_object("retention.json") or b""))
     old.kill_cluster()
-    old.bucket.remove_objects("heartbeats", ["0"])
+    old.bucket.remove_objects("heartbeats", list(old.bucket.list_objects("heartbeats")))
     assert read_first_protected_version(start_archive(origin_count=1)) in (2, 3)
 
 
@@ -331,8 +357,8 @@ def test_a_new_learner_replaces_a_head_whose_header_is_lost(start_archive):
 
 def create_object_archive(directory, log, horizon):
     settings = ClusterSettings("cluster", 60, 900, archive_url=directory.as_uri())
-    peers = Mock(config=Mock(origins=["a"]))
-    archive = ObjectArchive(settings, Mock(), log, Mock(), peers, horizon, 0, None)
+    peers, log.store_models = Mock(config=Mock(origins=["a"])), AsyncMock()
+    archive = ObjectArchive(settings, Mock(), log, Mock(), peers, Mock(horizon=horizon), 0, None)
     archive.catalog.bucket.create_directory()
     return archive
 
@@ -343,10 +369,10 @@ async def test_a_starting_origin_keeps_the_archived_ages(tmp_path, stored_versio
     archive = create_object_archive(tmp_path, log, horizon)
     content = encode_marks(RetentionMarks("cluster", 5, 9))
     archive.catalog.bucket.write_object("retention.json", [content])
-    archive._archiver = AsyncMock()
+    archive._archiver, archive._claimant = AsyncMock(), AsyncMock()
     archive._archiver.import_log.side_effect = lambda: log.configure_mock(chosen_version=9)
     await archive.import_archive()
-    await archive._store_marks()
+    await archive._marks.store_marks()
     assert archive.catalog.bucket.read_object("retention.json") == content
     assert horizon.first_protected_version == 5
 
@@ -356,9 +382,9 @@ async def test_a_retry_of_the_import_adopts_the_archived_ages(tmp_path):
     archive = create_object_archive(tmp_path, log, horizon)
     content = encode_marks(RetentionMarks("cluster", 5, 9))
     archive.catalog.bucket.write_object("retention.json", [content])
-    archive._archiver = AsyncMock()
+    archive._archiver, archive._claimant = AsyncMock(), AsyncMock()
     archive._archiver.import_log.side_effect = lambda: log.configure_mock(chosen_version=9)
-    archive._archiver.import_revocations.side_effect = [StorageUnavailableError("outage"), set()]
+    archive._claimant.acquire_ownership.side_effect = [StorageUnavailableError("outage"), None]
     with pytest.raises(StorageUnavailableError):
         await archive.import_archive()
     await archive.import_archive()
@@ -370,7 +396,7 @@ async def test_a_retry_of_the_import_adopts_the_archived_ages(tmp_path):
     [
         (OperationTimeoutError("no majority"), [], [1]),
         (OperationTimeoutError("no majority"), [2], [1, 2]),
-        ({3, 9}, [2], [2, 3]),
+        ({3, 9}, [2], [2, 3, 9]),
     ],
 )
 async def test_only_an_origin_with_a_majority_removes_pins_from_the_marks(
@@ -378,13 +404,13 @@ async def test_only_an_origin_with_a_majority_removes_pins_from_the_marks(
 ):
     log, horizon = Mock(chosen_version=10, head=Mock(version=10)), PinHorizon()
     archive = create_object_archive(tmp_path, log, horizon)
-    archive._read_pinned_versions = AsyncMock(side_effect=[majority_result])
+    archive._marks._read_pinned_versions = AsyncMock(side_effect=[majority_result])
     bucket = archive.catalog.bucket
     bucket.write_object("retention.json", [encode_marks(RetentionMarks("cluster", 5, 10, [1]))])
     horizon.raise_to(5)
-    horizon.record_evaluations(own_versions, 0.0)
+    horizon.record_pins(own_versions, 0.0)
     horizon.has_all_pins.set()
-    await archive._store_marks()
+    await archive._marks.store_marks()
     assert decode_marks(bucket.read_object("retention.json")).pinned_versions == expected_versions
 
 
@@ -392,7 +418,7 @@ async def test_an_upload_of_a_lost_epoch_supersedes_no_other(tmp_path):
     archive = create_object_archive(tmp_path, Mock(highest_epoch=5, head=None), PinHorizon())
     manifest = Manifest("0" * 32, (FileSpec("file", 1),), MIN_CHUNK_SIZE)
     for epoch in (9, 5):
-        archive.begin_upload(Mock(), BeginObjectUpload(manifest, epoch, 1))
+        archive.uploads.begin_upload(Mock(), BeginObjectUpload(manifest, epoch, 1))
     assert archive._retention.latest_order == (5, 1)
 
 
@@ -401,5 +427,5 @@ async def test_restored_cluster_frees_unpinned_versions_at_once(tmp_path):
     archive.catalog.bucket.write_object(
         "retention.json", [encode_marks(RetentionMarks("cluster", 5, 9))]
     )
-    await archive._import_marks()
+    await archive._marks.import_marks()
     assert not horizon.is_protected(1)

@@ -1,11 +1,17 @@
-"""A host without weights or workers, for driving the real reporter, planner and controller."""
+"""A host without weights or workers, for driving the real reporter, allocator and slot cache."""
 
 import asyncio
 import time
 from collections.abc import Callable
 
 from weightcast.system.runtime import get_boot_seconds, wait_for_event
-from weightcast.versions.state import HostState, ResidentVersion, WorkerState
+from weightcast.versions.state import (
+    HostState,
+    ResidentVersion,
+    VersionLoad,
+    WorkerCounters,
+    WorkerState,
+)
 
 
 class SimulatedHost:
@@ -15,6 +21,7 @@ class SimulatedHost:
         self.address = address
         self.max_resident_versions = max_resident_versions
         self.current_version = 0
+        self.reload_lock = asyncio.Lock()  # A test holds it to delay reloads.
         self.pin_counts: dict[int, int] = {}  # By resident version.
         self.evicted_pin_counts: dict[int, int] = {}  # At the end of each eviction.
         self.eviction_deadlines: dict[int, float] = {}
@@ -23,12 +30,16 @@ class SimulatedHost:
         self._callbacks: list[Callable[[], object]] = []
         self._changed = asyncio.Event()
 
-    needs_allocation = False
     is_space_limited = False
 
     @property
     def has_free_slot(self) -> bool:
         return len(self.pin_counts) < self.max_resident_versions and not self.is_space_limited
+
+    has_ready_slot = has_free_slot
+
+    def get_local_pin_versions(self) -> set[int]:
+        return set()
 
     def add_change_callback(self, callback: Callable[[], object]) -> None:
         self._callbacks.append(callback)
@@ -40,7 +51,9 @@ class SimulatedHost:
             active_count=sum(self.pin_counts.values()),
             capacity=4096,
             serving_version=self.current_version,
-            step_count=self.step_count,
+            loads=tuple(VersionLoad(v, n, 100 * n) for v, n in sorted(self.pin_counts.items())),
+            deadline_seconds=30.0,
+            counters=WorkerCounters(self.step_count),
         )
         return HostState(
             current_version=self.current_version,
@@ -64,7 +77,8 @@ class SimulatedHost:
         self._announce_change()
 
     async def reload_version(self, version: int) -> None:
-        self.add_version(version)
+        async with self.reload_lock:
+            self.add_version(version)
 
     async def evict(self, version: int, window_seconds: float) -> None:
         if version not in self.pin_counts:

@@ -56,10 +56,10 @@ def open_admission(host: Host) -> None:
     host.set_admission(get_boot_seconds() + 3600, "lease_expired")
 
 
-async def install_version(
+async def commit_version(
     host: Host, version: int, files: Mapping[str, bytes] | None = None
 ) -> LogEntry:
-    """Commit and activate `files`, by default `create_files(version)`, and open admission."""
+    """Put `files`, by default `create_files(version)`, in a free slot."""
     files = files or create_files(version)
     data = await host.acquire_slot(create_manifest(files))
     assert data is not None, f"no free slot for {version=}"
@@ -68,6 +68,14 @@ async def install_version(
     hash_all_chunks(data)
     entry = LogEntry(version, data.compute_digest(), data.update_id, "", 1, "", {"step": version})
     host.commit(data, entry)
+    return entry
+
+
+async def install_version(
+    host: Host, version: int, files: Mapping[str, bytes] | None = None
+) -> LogEntry:
+    """Commit and activate a version, and open admission."""
+    entry = await commit_version(host, version, files)
     host.activate(version)
     open_admission(host)
     return entry
@@ -99,6 +107,7 @@ class RecordingSink:
         self.logprobs: list[float] = []
         self.token_seconds: list[float] = []
         self.outcome: str | None = None  # The finish reason or the error code.
+        self.message = ""
         self.end_seconds = 0.0
         self.top_logprobs = []
         self.prompt_details = None
@@ -117,12 +126,13 @@ class RecordingSink:
         self.top_logprobs += top_logprobs
         self.token_seconds.append(time.monotonic())
 
-    def finish(self, finish_reason: str, prompt_token_count: int) -> None:
+    def finish(self, finish_reason: str, prompt_token_count: int, routed_experts=b"") -> None:
+        self.routed_experts = routed_experts
         self.abort(finish_reason, "")
 
     def abort(self, code: str, message: str) -> None:
         assert self.outcome is None, "a second end"
-        self.outcome, self.end_seconds = code, time.monotonic()
+        self.outcome, self.message, self.end_seconds = code, message, time.monotonic()
 
     async def wait_for_outcome(self) -> str | None:
         await wait_until_async(lambda: self.outcome)

@@ -8,6 +8,7 @@ from typing import Any, NamedTuple
 import pytest
 
 from weightcast.log import reads
+from weightcast.log.disk_loss import describe_lost_disks
 from weightcast.log.lease_holder import LeaseHolder
 from weightcast.log.lease_table import LeaseTable
 from weightcast.log.proposer import Proposer, PublisherEpoch
@@ -49,7 +50,7 @@ DEFECTS = {
     "recovery_proceeds_after_timeout": Defect(
         Recovery.wait_for_peers,
         "            yield Backoff(self._replica.inactive_reason)",
-        "            self._has_every_peer = lambda peers: True\n            return {}",
+        "            self._has_every_peer = lambda *_: True\n            return {}",
     ),
     "recovery_skips_promises": Defect(
         Replica.merge_states,
@@ -62,6 +63,10 @@ DEFECTS = {
     "recovery_skips_epochs": Defect(
         Replica.merge_states, "*(state.acceptor.epoch for state in states)", "0"
     ),
+    "recovery_ends_before_the_last_page": Defect(
+        Recovery.recover_state, "peer.page.reaches_head", "True"
+    ),
+    "copied_disks_are_trusted": Defect(describe_lost_disks, "state.is_disk_copied", "False"),
     # Paxos.
     "no_confirmation_after_prepare": Defect(
         Proposer._prepare_proposal, _CONFIRMATION, _MAJORITY_ONLY

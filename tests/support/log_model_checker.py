@@ -19,6 +19,7 @@ from collections import deque
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
 from typing import Any, NamedTuple
+from unittest import mock
 
 import msgspec
 
@@ -79,9 +80,11 @@ class Scenario:
     restarts_together: bool = False  # Whether a restart hits every replica at once.
     # Whether it also gives each one the initial disk, which has the weights of no later entry.
     restores_backup: bool = False
+    has_birth_times: bool = False  # Whether a replica can tell that such a disk is a copy.
     # The replicas that save their leases when they stop. Their initial disk has an empty table.
     clean_stop_indexes: tuple[int, ...] = ()
     tick_count: int = 0
+    page_entry_count: int = messages.MAX_PAGE_ENTRY_COUNT
     has_content: Callable[[int, LogEntry], bool] = lambda index, entry: True
 
 
@@ -188,7 +191,10 @@ class ModelChecker:
         self.now_seconds = tick_count * TICK_SECONDS
         replica = copy.deepcopy(self.replicas.values[replica_id])
         try:
-            reply = replica.handle_request(self.messages.values[request_id])
+            with mock.patch.object(
+                messages, "MAX_PAGE_ENTRY_COUNT", self.scenario.page_entry_count
+            ):
+                reply = replica.handle_request(self.messages.values[request_id])
         except NotReadyError:
             return replica_id, NO_REPLY
         return self._intern_replica(replica), self._intern_message(reply)
@@ -386,6 +392,7 @@ class ModelChecker:
             lambda: self.now_seconds,
             lambda entry: not is_restored and self.scenario.has_content(index, entry),
             saved_leases=saved_leases,
+            birth_time_ns=1 + is_restored if self.scenario.has_birth_times else 0,
         )
 
     def _create_initial(self, index: int) -> int:

@@ -6,6 +6,7 @@ import shutil
 from collections.abc import AsyncIterator
 from pathlib import Path
 
+from tests.support.cluster import wait_until_async
 from weightcast.config import ClusterConfig
 from weightcast.devtools.cluster.network import LoopbackNetwork
 from weightcast.log.bootstrap import initialize_cluster
@@ -13,7 +14,7 @@ from weightcast.log.client import LogClient
 from weightcast.log.driver import run_operation
 from weightcast.log.entry import ClusterSettings, LogEntry
 from weightcast.log.lease_file import consume_leases
-from weightcast.origin.log_service import LogService
+from weightcast.origin.log.service import LogService
 from weightcast.transport.persistent import OriginConnections
 from weightcast.transport.router import Role, Router
 from weightcast.transport.server import Server
@@ -29,6 +30,10 @@ class LogOrigins:
         self.indexes_without_content: set[int] = set()
         self._tasks: dict[int, asyncio.Task[None]] = {}
         self._connections: list[OriginConnections] = []
+
+    @property
+    def running_indexes(self) -> list[int]:
+        return list(self._tasks)
 
     def connect(self, role: Role = Role.PUBLISH, config: ClusterConfig | None = None):
         self._connections.append(OriginConnections(config or self.config, role))
@@ -58,9 +63,13 @@ class LogOrigins:
         address, router = self.config.origins[index], Router()
         self.directories[index].mkdir(exist_ok=True)
         async with OriginConnections(self.config, Role.PUBLISH) as peers:
-            service = LogService(address, self.directories[index], router, peers)
-            service.can_accept = lambda _: index not in self.indexes_without_content
-            service.has_content = service.can_accept
+            service = LogService(
+                address,
+                self.directories[index],
+                router,
+                peers,
+                lambda _: index not in self.indexes_without_content,
+            )
             self.services[index] = service
             with contextlib.closing(service):
                 async with Server(self.config, address, router):
@@ -119,3 +128,21 @@ class Appender:
     async def append_until(self, version: int) -> None:
         while (next_version := self.head.version + 1 if self.head else 1) <= version:
             await self.append(f"request{next_version}")
+
+
+async def start_origins(origins: LogOrigins, *indexes: int) -> None:
+    services = [await origins.start_origin(index) for index in indexes]
+    await wait_until_async(lambda: all(service.is_active for service in services))
+
+
+async def stop_origins(origins: LogOrigins, *indexes: int) -> None:
+    for index in indexes:
+        await origins.stop_origin(index)
+
+
+async def append_everywhere(origins: LogOrigins, *request_ids: str) -> Appender:
+    appender = await Appender(origins).take_over()
+    for request_id in request_ids:
+        await appender.append(request_id)
+    await wait_until_async(lambda: all(s.head == appender.head for s in origins.services.values()))
+    return appender

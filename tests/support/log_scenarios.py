@@ -220,6 +220,12 @@ def check_lag(facts: Facts, _: list[Replica], now_seconds: float) -> str | None:
     return None
 
 
+def check_paged_recovery(facts: Facts, replicas: list[Replica], now_seconds: float) -> str | None:
+    if any(replica.is_active and replica.head_version < len(LAGGING_LOG) for replica in replicas):
+        return "an active origin lacks a page of the log"
+    return check_lag(facts, replicas, now_seconds)
+
+
 def has_recovered(replicas: list[Replica]) -> bool:
     return all(replica.is_active for replica in replicas) and replicas[0].incarnation != "0.0"
 
@@ -338,6 +344,15 @@ SCENARIOS = {
         restarts_together=True,
         restores_backup=True,
     ),
+    "undeclared_restore": Scenario(
+        (run_first_round("a"), Program(read_head, has_first_chosen)),
+        check_read,
+        lambda facts, replicas, _: has_first_chosen(facts) and replicas[0].is_disk_copied,
+        disk_kinds=("initial",),
+        restarts_together=True,
+        restores_backup=True,
+        has_birth_times=True,
+    ),
     "revocation": Scenario(
         (
             Program(revoke_first_version),
@@ -363,6 +378,14 @@ SCENARIOS = {
         restart_count=0,
     ),
     "lease_and_restart": LEASE,
+    "lease_and_paged_recovery": replace(
+        RESTARTED_LEASE,
+        check=check_paged_recovery,
+        is_goal=lambda facts, replicas, _: "chosen" in facts[1] and has_recovered(replicas),
+        restarts_together=False,
+        disk_kinds=("empty",),
+        page_entry_count=3,
+    ),
     "lease_and_cluster_restart": replace(RESTARTED_LEASE, disk_kinds=("current",), tick_count=1),
     # In these two, origin 0 returns with an outdated table.
     "lease_and_clean_restart": replace(RESTARTED_LEASE, clean_stop_indexes=(0, 1, 2)),

@@ -28,7 +28,7 @@ from weightcast.log.bootstrap import initialize_cluster
 from weightcast.log.entry import ClusterSettings, LogEntry, get_version
 from weightcast.log.lease_holder import LeaseHolder
 from weightcast.log.messages import AcceptorState
-from weightcast.log.recovery import Recovery, catch_up, record_checkpoint, resolve_next_version
+from weightcast.log.recovery import ABANDONED_REASON, Recovery, catch_up, resolve_next_version
 from weightcast.log.replica import DURABLE_REQUEST_TYPES, Replica
 from weightcast.log.rounds import Quorum
 
@@ -47,6 +47,7 @@ class Origin:
     actor: Actor | None = None
     disks: list[Disk] = field(default_factory=lambda: [EMPTY_DISK])  # Every fsynced state.
     is_lost: bool = False  # It has an old or empty disk, and has not recovered.
+    birth_time_ns: int = 1
     update_ids: set[str] = field(default_factory=set)  # The uploads that it has stored.
 
 
@@ -67,11 +68,9 @@ class Simulation(Scheduler):
         seed: int,
         origin_count: int,
         has_stuck_host: bool = False,
-        has_checkpoints: bool = False,
     ) -> None:
         super().__init__(seed)
         self.seed = seed
-        self._has_checkpoints = has_checkpoints
         self.settings = ClusterSettings("cluster", LEASE_SECONDS, 900.0, origin_count)
         self.quorum = Quorum(self.settings)
         self.counts: Counter[str] = Counter()
@@ -164,12 +163,15 @@ class Simulation(Scheduler):
         origin = self.origins[index]
         if origin.replica is None:
             return
-        self._require(not origin.replica.is_abandoned, f"origin{index} has abandoned its log")
+        reason = origin.replica.inactive_reason
+        is_contradicted = reason == ABANDONED_REASON or "different entries" in reason
+        self._require(not is_contradicted, f"origin{index} refuses a disk: {reason}")
         origin.replica, origin.actor.is_stopped = None, True
         other_lost_count = sum(other.is_lost for other in self.origins if other is not origin)
         if other_lost_count < len(self.origins) // 2 and self.random.random() < 0.7:
             origin.is_lost = True
             self.counts["disk_loss"] += 1
+            origin.birth_time_ns += self.counts["disk_loss"] % 2  # A copy, or a rollback in place.
             age = self.random.choice([1, 2, 3, 10, len(origin.disks)])
             origin.disks.append(origin.disks[max(0, len(origin.disks) - 1 - age)])
         self._record(f"origin{index} crashes is_lost={origin.is_lost}")
@@ -183,6 +185,7 @@ class Simulation(Scheduler):
             *origin.disks[-1],
             self._create_clock(),
             lambda entry: self._has_content(origin, entry),
+            birth_time_ns=origin.birth_time_ns,
         )
         origin.actor = self._spawn(f"origin{index}", self._run_origin(index, origin.replica))
 
@@ -202,10 +205,6 @@ class Simulation(Scheduler):
                 resolution = resolve_next_version(replica, self.quorum, proposer_id)
                 yield from self._limit_time(resolution, 2.0)
             self._observe_chosen(replica.head)
-            if self._has_checkpoints:
-                recording = record_checkpoint(replica, self.quorum, len(origin.disks[-1][1]))
-                yield from self._limit_time(recording, 0.2)
-                self.counts["checkpoint"] += replica.acceptor.checkpoint.version > 0
 
     def _send_request(self, sender: str, index: int, request: Any, on_reply: Callable) -> None:
         origin, receiver = self.origins[index], f"origin{index}"

@@ -6,9 +6,9 @@ adapter name and tokens; an abort is a finish reason with status 200; a restart 
 initial checkpoint; a loader skips names that the model lacks.
 
 vLLM fills omitted sampling fields from generation_config.json, and refuses requests while paused.
-SGLang queues them, sends headers with the first token, randomizes buffers in a reset, takes the
-directory as its name after a reload, and by default reports logprobs after temperature. It refuses
-its control routes if it has no admin key.
+SGLang queues them, sends headers with the first token, refuses its control routes without the admin
+key, and ends on a crash. Its mock serves only for faults and for settings that need an accelerator:
+tests/real_sglang has the rest.
 
 Run as a module, it serves one directory until it is terminated.
 """
@@ -17,7 +17,6 @@ import argparse
 import asyncio
 import hashlib
 import json
-import os
 import random
 import tempfile
 from collections.abc import Mapping, Sequence
@@ -26,8 +25,8 @@ from typing import Any
 
 from aiohttp import web
 
-from weightcast.engines.external.expected_weights import map_stored_tensors
-from weightcast.engines.vllm_plugin.protocol import PluginRequest, RankReport, write_report
+from weightcast.engines.expected_weights import map_stored_tensors
+from weightcast.engines.rank_protocol import RankReport, RankRequest, select_request, write_report
 from weightcast.format.safetensors import encode_header
 from weightcast.tensors.base_model import compute_base_digest
 from weightcast.versions.tensors import map_tensors
@@ -35,13 +34,14 @@ from weightcast.versions.tensors import map_tensors
 NORM_NAME = "model.layers.0.input_layernorm.weight"
 TENSOR_NAMES = ("model.embed.weight", NORM_NAME, "model.layers.0.mlp.up.weight", "lm_head.weight")
 MERGED_TOKEN_ID = 256  # "ab"; the tokens 97, 98 are a non-canonical form of the same text.
+VOCABULARY_SIZE = 1 << 20
+CONFIGURATION = {"vocab_size": VOCABULARY_SIZE}
 GENERATION_CONFIG = {"temperature": 0.6, "top_k": 20, "top_p": 0.95, "repetition_penalty": 1.1}
 ADAPTER_TENSOR_NAMES = tuple(
     f"base_model.model.{module}.lora_{factor}.weight"
     for module in ("lm_head", "model.layers.0.mlp.up")
     for factor in "AB"
 )
-_BUFFERS = {"model.normalizer": b"\0\0\0\x41"}  # In no checkpoint, as in Gemma 2.
 _BLOCK_TOKEN_COUNT = 16
 
 Weights = Mapping[str, bytes]
@@ -59,7 +59,14 @@ def encode_tensors(weights: Weights, aliases: Mapping[str, str] | None = None) -
 
 
 def encode_files(weights: Weights) -> dict[str, bytes]:
-    return {"model.safetensors": encode_tensors(weights), "config.json": b"{}"}
+    configuration = json.dumps(CONFIGURATION).encode()
+    return {"model.safetensors": encode_tensors(weights), "config.json": configuration}
+
+
+def encode_factors(factors: Weights) -> bytes:
+    """They have rank 8."""
+    specs = ((name, "F32", (8, 2) if "lora_A" in name else (2, 8)) for name in factors)
+    return encode_header(specs) + b"".join(factors.values())
 
 
 def encode_adapter_files(weights: Weights, base: Weights | None = None) -> dict[str, bytes]:
@@ -69,7 +76,7 @@ def encode_adapter_files(weights: Weights, base: Weights | None = None) -> dict[
         Path(directory, "model.safetensors").write_bytes(encode_tensors(base or create_weights(0)))
         binding = json.dumps({"tensor_digest": compute_base_digest(directory)})
     return {
-        "adapter_model.safetensors": encode_tensors(factors),
+        "adapter_model.safetensors": encode_factors(factors),
         "adapter_config.json": b"{}",
         "base_model.json": binding.encode(),
     }
@@ -81,10 +88,6 @@ def tokenize_text(text: str) -> list[int]:
 
 def _hash_weights(weights: Weights) -> bytes:
     return hashlib.sha256(b"".join(weights[name] for name in sorted(weights))).digest()
-
-
-def _hash_tensors(tensors: Weights) -> dict[str, str]:
-    return {name: hashlib.sha256(data).hexdigest() for name, data in tensors.items()}
 
 
 def _advance_state(state: bytes, weights_digest: bytes, token_ids: Sequence[int]) -> bytes:
@@ -117,44 +120,6 @@ def list_alternatives(token_id: int, logprob: float, count: int) -> dict[int, fl
     return {token_id + rank: logprob - rank for rank in range(count)}
 
 
-def _list_entries(logprobs: Mapping[int, float]) -> list[Any]:
-    return [[logprob, token_id, None] for token_id, logprob in logprobs.items()]
-
-
-def _convert_generate_body(body: Any) -> Any:
-    return {
-        **body,
-        **body["sampling_params"],
-        "prompt": body["input_ids"],
-        "max_tokens": body["sampling_params"]["max_new_tokens"],
-        "logprobs": body["top_logprobs_num"],
-        "model": f":{body['lora_path'] or ''}",
-    }
-
-
-class _GenerateEncoder:
-    """The events of SGLang's own route."""
-
-    def __init__(self, settings: Mapping[str, Any]) -> None:
-        self._is_incremental = settings.get("incremental_streaming_output")
-        self._output: list[tuple[int, float]] = []
-
-    def encode_event(
-        self, body: Any, token_ids: list[int], logprobs: list[float], finish_reason: str | None
-    ) -> bytes:
-        self._output += (new_output := list(zip(token_ids, logprobs, strict=True)))
-        output = new_output if self._is_incremental else self._output
-        tops = [list_alternatives(*item, body["logprobs"]) for item in output]
-        info = {
-            "finish_reason": finish_reason and {"type": finish_reason},
-            "output_token_logprobs_length": len(self._output),
-            "output_token_logprobs": [[logprob, token_id, None] for token_id, logprob in output],
-            "output_top_logprobs": list(map(_list_entries, tops)),
-        }
-        event = {"text": bytes(token_id for token_id, _ in output).decode(), "meta_info": info}
-        return f"data: {json.dumps(event)}\n\n".encode()
-
-
 def _read_weights(directory: str) -> dict[str, bytes]:
     return {name: bytes(tensor.data) for name, tensor in map_tensors(Path(directory)).items()}
 
@@ -172,17 +137,21 @@ class MockServer:
         self.name = name
         self.port = 0
         self.socket_path = ""  # If set, it listens there instead.
-        self.admin_api_key = os.environ.get("SGLANG_ADMIN_API_KEY", "")
-        self.checkpoint = ""  # The directory that it started on. By default it has an empty config.
-        self.release = "0.36.0" if server_type == "vllm" else "1.0.1"
+        self.admin_api_key = "admin-key"
+        self.checkpoint = ""  # The directory that it started on. By default, CONFIGURATION.
+        self.release = "0.36.0" if server_type == "vllm" else "1.0.2"
         self.settings: dict[str, Any] = {"lora_strict_loading": True}  # SGLang's options.
-        self.reports_original_logprobs = True  # As the documentation says to start SGLang.
+        self.reports_original_logprobs = True
         self.name_prefix = ""  # vLLM puts "language_model." before a multimodal model's names.
         self.has_plugin = True
-        self.query_requests: list[PluginRequest] = []
-        self.update_requests: list[PluginRequest] = []
+        self.is_staged = True
+        self.query_error = ""
+        self.query_requests: list[RankRequest] = []
+        self.update_requests: list[RankRequest] = []
         # One of: nothing, uninitialized, partial, partial_tensor, error, hang.
         self.reload_fault: str | None = None
+        self.fatal_prompt: list[int] | None = None  # It crashes on this valid prompt.
+        self.internal_error_count = 0  # So many of the next requests get status 500.
         self.can_clear_cache = True
         self.tool_instructions = "<tool_call>"  # What the chat template renders for tools.
         self.step_interval_seconds = 0.0
@@ -192,7 +161,6 @@ class MockServer:
         self.completion_bodies: list[dict[str, Any]] = []
         self.sampling_parameters: dict[str, Any] = {}  # In effect for the last request.
         self.pause_count = self.reload_count = self.abort_count = self.cache_hit_count = 0
-        self.was_previous_directory_present: list[bool] = []  # At each failed reload.
         self.running_requests: dict[object, bool] = {}  # Whether each has been aborted.
         self._initial_weights = initial_weights
         self._is_resumed = asyncio.Event()
@@ -246,16 +214,24 @@ class MockServer:
         self.weights = dict(self._initial_weights)
         self.adapters: dict[str, Weights] = {}
         self.label = "default"
-        self.buffers = dict(_BUFFERS)
+        self.is_crashed = False  # Until `restart`.
         self._is_resumed.set()
-        self._directory = ""
         self._prefix_cache: dict[tuple[object, ...], bytes] = {}
 
     async def _handle_request(self, request: web.Request) -> web.StreamResponse:
         body = await request.json() if request.can_read_body else {}
         route = f"{request.method} {request.path}"
-        if route == "POST /generate" and self.server_type == "sglang":
-            route, body = "POST /v1/completions", _convert_generate_body(body)
+        if route == "POST /v1/completions":
+            self._check_token_ids(body)
+        if self.internal_error_count:
+            self.internal_error_count -= 1
+            raise web.HTTPInternalServerError
+        if self.is_crashed and self.server_type == "vllm":
+            raise web.HTTPInternalServerError(text="EngineCore encountered an issue.")
+        if self.is_crashed:
+            self.restart()
+            self.is_crashed = True
+            raise web.HTTPInternalServerError  # No client receives it.
         if route == "POST /detokenize":
             text = "".join("ab" if i == MERGED_TOKEN_ID else chr(i) for i in body["tokens"])
             return web.json_response({"prompt" if self.server_type == "vllm" else "text": text})
@@ -264,8 +240,7 @@ class MockServer:
         if route == "POST /v1/completions":
             return await self._stream_completion(request, body)
         if route == "GET /v1/models":
-            name = self._directory if self.server_type == "sglang" else ""
-            names = (name or self.name, *self.adapters)
+            names = (self.name, *self.adapters)
             return web.json_response({"data": [{"id": n, "root": self.checkpoint} for n in names]})
         if route == "GET /health":
             return web.Response()
@@ -274,26 +249,23 @@ class MockServer:
             return web.json_response({"tokens": tokenize_text(text)})
         if self.server_type == "vllm":
             return web.json_response(await self._run_vllm_route(route, request.query, body))
-        if request.method == "POST" and not self.admin_api_key:
-            raise web.HTTPForbidden(text="this route needs a server with --admin-api-key")
         is_admin = request.headers.get("Authorization") == f"Bearer {self.admin_api_key}"
         if request.method == "POST" and not is_admin:
             raise web.HTTPUnauthorized
         return web.json_response(await self._run_sglang_route(route, body))
 
+    def _check_token_ids(self, body: Any) -> None:
+        token_ids = [*body["prompt"], *body.get("stop_token_ids", ())]
+        is_invalid = not all(0 <= token_id < VOCABULARY_SIZE for token_id in token_ids)
+        if is_invalid and self.server_type == "vllm":
+            raise web.HTTPBadRequest(text="a token ID is out of the vocabulary")
+        self.is_crashed |= is_invalid or body["prompt"] == self.fatal_prompt
+
     def _render_chat(self, body: Any) -> str:
         """The generation prompt is empty, and an ended assistant message has a full stop."""
-        messages = [dict(message) for message in body["messages"]]
-        is_continued, adds_prompt = (
-            body.get("continue_final_message"),
-            body.get("add_generation_prompt"),
-        )
+        messages, is_continued = body["messages"], body.get("continue_final_message")
         arguments = body.get("chat_template_kwargs", {})
-        if self.server_type == "sglang":
-            arguments = body | arguments
-            if not is_continued and adds_prompt is None and messages[-1]["role"] == "assistant":
-                messages[-1]["role"] = "user"
-        if is_continued and (adds_prompt is False) != (self.server_type == "vllm"):
+        if is_continued and body.get("add_generation_prompt") is not False:
             raise web.HTTPBadRequest(text="continue_final_message conflicts with another field")
         text = "".join(
             f"<{m['role']}>{m['content']}{'.' * (m['role'] == 'assistant')}" for m in messages
@@ -321,24 +293,32 @@ class MockServer:
             case "POST /init_weight_transfer_engine", _:
                 if not self.has_plugin:
                     raise web.HTTPInternalServerError(text="Weight transfer not configured.")
-                self.query_requests.append(request := PluginRequest(**body["init_info"]))
-                self._write_report(request)
+                self._answer_query(body["init_info"]["hosts"])
             case "POST /start_weight_update" | "POST /finish_weight_update", _:
                 pass
             case "POST /update_weights", _:
-                self.update_requests.append(request := PluginRequest(**body["update_info"]))
-                if not await self._reload_weights(request.directory):
-                    raise web.HTTPInternalServerError(text="update_weights failed")
-                self._write_report(request)
+                await self._answer_update(body["update_info"]["hosts"])
             case "POST /v1/load_lora_adapter" | "POST /v1/unload_lora_adapter", _:
                 self._update_adapters(body)
             case _:
                 raise web.HTTPNotFound
         return {"success": True}
 
-    def _write_report(self, request: PluginRequest) -> None:
+    def _answer_query(self, hosts: list[Any]) -> None:
+        if request := select_request(hosts, 0):
+            self.query_requests.append(request)
+            self._write_report(request)
+
+    async def _answer_update(self, hosts: list[Any]) -> None:
+        self.update_requests.append(request := select_request(hosts, 0))
+        if not await self._reload_weights(request.directory):
+            raise web.HTTPInternalServerError(text="the update failed")
+        self._write_report(request)
+
+    def _write_report(self, request: RankRequest) -> None:
         """Answer as the plugin does. tests/real_vllm runs the plugin itself."""
         report = RankReport(0, parameter_names=[self.name_prefix + name for name in self.weights])
+        report.is_staged, report.error = self.is_staged, self.query_error
         if request.directory is not None:
             tensors = map_stored_tensors(Path(request.directory))
             report.missing_names = sorted(self.weights.keys() - tensors)
@@ -347,7 +327,7 @@ class MockServer:
                 report.verified_bytes += len(self.weights[name])
                 if self.weights[name] != tensors[name].data:
                     report.different_names.append(self.name_prefix + name)
-        write_report(request.report_prefix, report)
+        write_report(request, report)
 
     async def _run_sglang_route(self, route: str, body: Any) -> Any:
         match route, body.get("action"):
@@ -360,28 +340,19 @@ class MockServer:
                     self.abort_requests()
                 self.label = body["new_version"]
             case "POST /pause_generation", _:
-                self._pause_generation(body.get("mode", "abort"))
+                self._pause_generation(body["mode"])
+            case "POST /abort_request", _:
+                self.abort_requests()
             case "POST /continue_generation", _:
                 self._is_resumed.set()
-            case "POST /update_weights_from_disk", _:
-                if not await self._reload_weights(body["model_path"]):
-                    raise web.HTTPBadRequest(text='{"success": false}')
             case "POST /flush_cache", _:
                 if not self._clear_cache():
                     raise web.HTTPBadRequest(text="Flush cache failed.")
-            case "POST /weights_checker", "reset_tensors":
-                for tensors in (self.weights, self.buffers):
-                    for name, data in tensors.items():
-                        if not any(text in name for text in body.get("skip_tensor_list") or ()):
-                            tensors[name] = random.randbytes(len(data))
-            case "POST /weights_checker", "checksum" | "raw_checksum" as action:
-                digests = _hash_tensors(self.weights | self.buffers)
-                if action == "checksum":
-                    checksums = {name: digest[-16:] for name, digest in digests.items()}
-                else:
-                    names = digests if body["names"] is None else body["names"]
-                    checksums = {name: digests[name] for name in names}
-                return {"success": True, "ranks": [{"checksums": checksums}]}
+            case "POST /weights_checker", "weightcast_query":
+                self._answer_query(list(map(json.loads, body.get("names", ()))))
+                return {"message": "1"}
+            case "POST /weights_checker", "weightcast_update":
+                await self._answer_update(list(map(json.loads, body["names"])))
             case "POST /load_lora_adapter" | "POST /unload_lora_adapter", _:
                 self._update_adapters(body)
             case _:
@@ -389,8 +360,7 @@ class MockServer:
         return {"success": True}
 
     def _hash_model(self, adapter: Weights | None) -> bytes:
-        damaged_buffers = {} if self.buffers == _BUFFERS else self.buffers
-        return _hash_weights({**(adapter or self.weights), **damaged_buffers})
+        return _hash_weights(adapter or self.weights)
 
     def _pause_generation(self, mode: str) -> None:
         self._is_resumed.clear()
@@ -421,15 +391,11 @@ class MockServer:
         elif fault in ("partial", "error", "hang"):
             self.weights |= {name: weights[name] for name in TENSOR_NAMES[:2]}
         if fault == "error":
-            self.was_previous_directory_present.append(
-                Path(self._directory, "config.json").exists()
-            )
             return False
         if fault == "hang":
             await self.reload_gate.wait()
         if fault in (None, "hang"):
             self.weights |= weights
-            self._directory = directory
         return True
 
     def _find_adapter_name(self, model_name: str | None) -> str | None:
@@ -454,21 +420,17 @@ class MockServer:
     def _score_prompt(self, body: Any) -> Any:
         adapter = self.adapters.get(self._find_adapter_name(body.get("model")) or "")
         digest, prompt_ids = self._hash_model(adapter), body["prompt"]
-        top_count = body["prompt_logprobs" if self.server_type == "vllm" else "logprobs"]
+        top_count = body["prompt_logprobs"]
         actual, tops = [], []
         for index, token_id in enumerate(prompt_ids[1:], 1):
             best = _select_token(_advance_state(b"", digest, prompt_ids[:index]))
             tops.append(list_alternatives(*best, top_count))
             actual.append({token_id: tops[-1].get(token_id, best[1] - 100)})
-        if self.server_type == "vllm":
-            positions = [
-                {token_id: {"logprob": value} for token_id, value in (first | top).items()}
-                for first, top in zip(actual, tops, strict=True)
-            ]
-            return {"choices": [{"prompt_logprobs": [None, *positions]}]}
-        entries = [[None, prompt_ids[0], None], *(_list_entries(item)[0] for item in actual)]
-        top_entries = [None, *map(_list_entries, tops)] if top_count else []
-        return {"meta_info": {"input_token_logprobs": entries, "input_top_logprobs": top_entries}}
+        positions = [
+            {token_id: {"logprob": value} for token_id, value in (first | top).items()}
+            for first, top in zip(actual, tops, strict=True)
+        ]
+        return {"choices": [{"prompt_logprobs": [None, *positions]}]}
 
     async def _stream_completion(self, request: web.Request, body: Any) -> web.StreamResponse:
         self.completion_bodies.append(body)
@@ -476,21 +438,14 @@ class MockServer:
         if self.is_paused and not is_sglang:
             raise web.HTTPServiceUnavailable
         await self._is_resumed.wait()
-        self.sampling_parameters = body if is_sglang else GENERATION_CONFIG | body
+        self.sampling_parameters = GENERATION_CONFIG | body
         temperature = self.sampling_parameters.get("temperature", 1)
-        if max(body["prompt"], default=0) >= 1 << 20:
-            raise web.HTTPBadRequest(text="a token ID is out of the vocabulary")
-        if is_sglang and body.get("top_k") == 0:
-            raise web.HTTPBadRequest(text="top_k must be -1 (disable) or at least 1")
         logprob_scale = 1 if self.reports_original_logprobs else temperature or 1
         adapter_name = self._find_adapter_name(body.get("model"))
         adapter = self.adapters.get(adapter_name or "")
         digest = self._hash_model(adapter)
         state = self._run_prefill(body["prompt"], digest, body.get("cache_salt"), adapter_name)
         response = web.StreamResponse(headers={"Content-Type": "text/event-stream"})
-        encode_event = _encode_event
-        if "input_ids" in body:
-            encode_event = _GenerateEncoder(self.settings).encode_event
         self.running_requests[request_key := object()] = False
         try:
             if not is_sglang:
@@ -500,13 +455,13 @@ class MockServer:
                 await self.step_gate.wait()
                 await response.prepare(request)
                 if self.running_requests[request_key]:
-                    await response.write(encode_event(body, [], [], "abort"))
+                    await response.write(_encode_event(body, [], [], "abort"))
                     break
                 token_id, logprob = _select_token(state)
                 state = _advance_state(state, self._hash_model(adapter), [token_id])
                 logprob *= logprob_scale
                 finish_reason = "length" if token_count == body["max_tokens"] else None
-                await response.write(encode_event(body, [token_id], [logprob], finish_reason))
+                await response.write(_encode_event(body, [token_id], [logprob], finish_reason))
             await response.write_eof(b"data: [DONE]\n\n")
         except ConnectionError:
             pass
@@ -541,13 +496,10 @@ async def _serve_directory() -> None:
     parser.add_argument("--port", type=int, default=0)
     parser.add_argument("--uds", default="")
     parser.add_argument("--served-model-name", required=True)
-    parser.add_argument("--server-type", default="vllm")
     parser.add_argument("--step-interval-seconds", type=float, default=0.0)
     arguments = parser.parse_args()
     weights = _create_initial_weights(arguments.directory)
-    server = MockServer(arguments.server_type, weights, arguments.served_model_name)
-    if arguments.server_type == "sglang":
-        server.reports_original_logprobs = os.environ.get("SGLANG_RETURN_ORIGINAL_LOGPROB") == "1"
+    server = MockServer("vllm", weights, arguments.served_model_name)
     server.checkpoint, server.socket_path = arguments.directory, arguments.uds
     server.port, server.step_interval_seconds = arguments.port, arguments.step_interval_seconds
     await server.start()

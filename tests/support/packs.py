@@ -15,6 +15,7 @@ from tests.support.weights import (
     read_payload_bytes,
 )
 from weightcast.archive import messages
+from weightcast.archive.space import ArchiveSpace
 from weightcast.archive.store import ArchiveStore
 from weightcast.broadcast.node import BroadcastNode, NodeKind
 from weightcast.config import ClusterConfig
@@ -36,7 +37,9 @@ Payload = tuple[PayloadHeader, bytes]
 
 
 def open_store(directory: Path, limit_bytes: int | None = None) -> ArchiveStore:
-    return ArchiveStore(directory / "archive", limit_bytes, on_corruption=lambda: None)
+    return ArchiveStore(
+        directory / "archive", ArchiveSpace(limit_bytes), on_corruption=lambda: None
+    )
 
 
 def count_descriptors(process_id: int | str = "self") -> int:

@@ -31,7 +31,7 @@ def is_ready(address: str) -> bool:
 @contextlib.contextmanager
 def start_server() -> Iterator[str]:
     """Yield the address of a MinIO server that has the bucket BUCKET."""
-    network = LoopbackNetwork(None)
+    network = LoopbackNetwork("127.0.0.1")  # MinIO listens there too, whatever its --address.
     address = network.allocate_address(network.local_host)
     with contextlib.closing(Reaper()) as reaper:
         directory: Path = reaper.create_directory(None)
@@ -123,12 +123,12 @@ class FaultProxy(http.server.ThreadingHTTPServer):
 
     request_queue_size = 256
 
-    def __init__(self, target: str) -> None:
-        super().__init__(("127.0.0.1", 0), _Handler)
+    def __init__(self, target: str, host: str = "127.0.0.1") -> None:
+        super().__init__((host, 0), _Handler)
         self.target = target
         self.fault: Fault = forward_request
         self.exchanges: list[tuple[Request, int]] = []  # With the size of each response.
-        self.environment = CREDENTIALS | {"AWS_ENDPOINT": f"http://127.0.0.1:{self.server_port}"}
+        self.environment = CREDENTIALS | {"AWS_ENDPOINT": f"http://{host}:{self.server_port}"}
         threading.Thread(target=self.serve_forever, args=(0.05,), daemon=True).start()
 
     def __exit__(self, *exception_info: object) -> None:

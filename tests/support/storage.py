@@ -85,12 +85,14 @@ class StoredArchive(Archive):
             self.bucket.write_object(name, [content[: 10 if damage == "truncated" else None]])
 
     def restart_with_scrub_interval(self, interval_seconds: float) -> None:
-        program = (
-            "from weightcast.origin import object_scrubber as scrubber\n"
+        self.restart_with_patch(
+            "from weightcast.origin.content.objects import scrubber\n"
             f"scrubber.CHAIN_INTERVAL_SECONDS = {interval_seconds}\n"
             f"scrubber.HISTORY_INTERVAL_SECONDS = {interval_seconds}\n"
-            "from weightcast.cli.main import main; main()"
         )
+
+    def restart_with_patch(self, statements: str) -> None:
+        program = f"{statements}\nfrom weightcast.cli.main import main; main()"
         for origin in self.origins:
             origin.terminate()
         for origin in self.origins:

@@ -11,6 +11,7 @@ from tests.support.cluster import wait_until_async
 from tests.support.weights import encode_chunk
 from weightcast.agent.relay import Relay
 from weightcast.broadcast.node import BroadcastNode, NodeKind
+from weightcast.broadcast.state.chain_source import NO_LAG
 from weightcast.broadcast.state.topology import ORIGINS, Topology
 from weightcast.config import KIB, ClusterConfig
 from weightcast.devtools.cluster.network import LoopbackNetwork
@@ -107,9 +108,11 @@ class Peer:
         self._update_ids.add(upload.manifest.update_id)
         return self.node.serve_version(upload, is_complete=is_complete)
 
-    def start_download(self, upload, base_data=None):
+    def start_download(self, upload, base_data=None, lag=NO_LAG):
         self._update_ids.add(upload.manifest.update_id)
-        return self.relay.start_download(self._versions.allocate_data(upload.manifest), base_data)
+        return self.relay.start_download(
+            self._versions.allocate_data(upload.manifest), base_data, lag
+        )
 
     async def stop(self):
         self.node.close()

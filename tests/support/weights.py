@@ -6,7 +6,7 @@ from collections.abc import Mapping
 
 import numpy
 
-from weightcast.codec.base_ranges import read_base_range
+from weightcast.codec.base_ranges import copy_base_range, create_range_reader
 from weightcast.codec.chunk_encoder import encode_content
 from weightcast.format.encoding import EncodedChunk
 from weightcast.format.manifest import MIN_CHUNK_SIZE, FileSpec, Manifest
@@ -44,7 +44,9 @@ def encode_chunk(
     target: VersionData, index: int, base: VersionData | None, *, compress: bool
 ) -> EncodedChunk:
     byte_range = target.layout.locate_chunk(index)
-    base_content = None if base is None else read_base_range(target.manifest, byte_range, base)
+    base_content = None if base is None else memoryview(bytearray(byte_range.length))
+    if base is not None:
+        copy_base_range(target.manifest, byte_range, create_range_reader(base), base_content)
     return encode_content(target.get_range(byte_range), base_content, compress=compress)
 
 

@@ -21,6 +21,7 @@ from weightcast.errors import (
     ConfigurationError,
     ConnectionFailedError,
     LimitExceededError,
+    ModelNotFoundError,
     OperationTimeoutError,
     ProtocolError,
     PublisherFencedError,
@@ -193,6 +194,22 @@ async def test_tls_refuses_wrong_and_missing_certificates(address, tmp_path):
         create_server(address, dataclasses.replace(CONFIG, tls=TlsConfig(config.tls.ca_file)))
 
 
+async def test_corrupt_tls_handshake_is_no_authentication_error(address):
+    """A caller repeats a dial only after other errors."""
+    bad_record_mac_alert = bytes([0x15, 3, 3, 0, 2, 2, 20])
+
+    async def send_alert(reader, writer):
+        with contextlib.closing(writer):
+            await reader.read(1)
+            writer.write(bad_record_mac_alert)
+            await reader.read()
+
+    async with await asyncio.start_server(send_alert, *parse_address(address)):
+        with pytest.raises(ConnectionFailedError, match="TLS handshake") as raised:
+            await dial(address, dataclasses.replace(CONFIG, tls=TlsConfig()), Role.FLEET)
+    assert not isinstance(raised.value, AuthenticationError)
+
+
 async def test_server_survives_malformed_authenticated_frames(address):
     generator = random.Random(2)
     valid_body = msgspec.msgpack.encode((1, 1, "Echo", Echo(b"value")))
@@ -261,3 +278,28 @@ async def test_persistent_connection_reports_and_survives_an_unexpected_dial_err
     async with create_server(address):
         await assert_echoes(persistent)
     persistent.close()
+
+
+async def test_a_connection_reaches_only_its_model(address):
+    config = CONFIG.select_model("Reward-1.5_b")
+    async with create_server(address) as server:
+        with pytest.raises(ModelNotFoundError, match=r"Reward-1\.5_b"):
+            await dial(address, config, Role.FLEET)
+        view = server.add_model(config.model)
+        view.router.add(Echo, lambda connection, message: Echo(connection.model.encode()))
+        connection = await dial(address, config, Role.FLEET)
+        assert await connection.call(Echo(b""), Echo, timeout_seconds=30) == Echo(b"Reward-1.5_b")
+        with pytest.raises(ProtocolError, match="Hang"):
+            await connection.call(Hang(), Empty, timeout_seconds=30)
+        default_connection = await dial(address, CONFIG, Role.FLEET)
+        server.remove_model(config.model)
+        await wait_until_async(lambda: connection.is_closed)
+        await assert_echoes(default_connection)
+
+
+@pytest.mark.parametrize(
+    "model", ["", ".", "..", "org/name", "a b", "a:1", "a\n", "-a", "a.", "é", "a" * 65, 7]
+)
+def test_an_invalid_model_name_is_refused(model):
+    with pytest.raises(ConfigurationError, match=r"model name .* is invalid"):
+        CONFIG.select_model(model)

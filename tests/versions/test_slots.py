@@ -1,6 +1,7 @@
 """The agent's side: the bound on slots, recovery after a restart, and a full file system."""
 
 import asyncio
+import contextlib
 import os
 import shutil
 import subprocess
@@ -24,6 +25,11 @@ from weightcast.agent.host import Host
 from weightcast.agent.slot import Slot
 from weightcast.broadcast.pacer import Pacer
 from weightcast.errors import ConfigurationError, PinRevokedError
+from weightcast.versions.admission import (
+    AdmissionRecord,
+    open_admission_file,
+    write_admission_record,
+)
 from weightcast.versions.local import LocalVersions
 
 
@@ -144,6 +150,22 @@ async def test_restart_deletes_a_damaged_version_and_revokes_its_pins(tmp_path, 
             assert len(list_weight_inodes(tmp_path)) == 1
             with pytest.raises(PinRevokedError):
                 pin.check()
+
+
+async def test_restart_waits_for_the_worker_that_needs_the_previous_lease(tmp_path, monkeypatch):
+    """A keeper has no pin once its engine has a copy of the weights."""
+    monkeypatch.setattr("weightcast.agent.host._REPORT_TIMEOUT_SECONDS", 120.0)
+    async with open_host(tmp_path) as host:
+        await install_version(host, 1)
+    descriptor = open_admission_file(tmp_path)
+    write_admission_record(descriptor, AdmissionRecord(current_version=3, lease_version=2))
+    os.close(descriptor)
+    async with contextlib.AsyncExitStack() as stack:
+        opening = asyncio.create_task(stack.enter_async_context(open_host(tmp_path)))
+        assert not (await asyncio.wait([opening], timeout=0.5))[0]
+        with LocalVersions(tmp_path) as versions:
+            versions.report_state(lease_version=2)
+            await asyncio.wait_for(opening, 60)
 
 
 async def test_pin_survives_an_agent_restart(tmp_path):

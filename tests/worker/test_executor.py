@@ -18,12 +18,12 @@ from tests.support.host import (
     run_executor,
     wait_for_serving_version,
 )
-from weightcast.agent.retention import RetentionController
+from tests.support.worker_targets import set_target
 from weightcast.engines.interface import GenerationRequest
 from weightcast.engines.standin import StandinEngine, compute_tokens
 from weightcast.engines.standin_weights import StandinWeights
 from weightcast.errors import GenerationError
-from weightcast.fleet.messages import RetentionPlan
+from weightcast.system.runtime import get_boot_seconds
 
 STEP_INTERVAL_SECONDS = 0.005
 ENDLESS = 1 << 20
@@ -45,9 +45,9 @@ async def executor(tmp_path, host):
         yield executor
 
 
-def start_request(executor, max_tokens: int = ENDLESS, **fields):
-    sink = RecordingSink()
-    return executor.start(GenerationRequest("prompt", max_tokens, 7, **fields), sink), sink
+def start_request(executor, max_tokens: int = ENDLESS, wait_seconds: float = 0.0, **fields):
+    request, sink = GenerationRequest("prompt", max_tokens, 7, **fields), RecordingSink()
+    return executor.start(request, sink, wait_seconds), sink
 
 
 def get_error_code(executor, **fields) -> str:
@@ -84,7 +84,7 @@ async def test_steps_are_paced(executor):
         await sink.wait_for_outcome()
         assert len(sink.token_ids) == len(sink.token_seconds) == 20
         assert sink.token_seconds[-1] - start_seconds >= 19 * STEP_INTERVAL_SECONDS
-    assert executor.get_state().step_count == 600
+    assert executor.get_state().counters.step_count == 600
 
 
 async def test_unpaced_requests_share_the_loop(tmp_path, host):
@@ -144,8 +144,8 @@ async def test_eviction_staggers_handoffs_and_aborts_others_only_when_urgent(hos
     assert direct.outcome is None and not eviction.done()
     await host.evict(1, 0)
     assert await direct.wait_for_outcome() == "version_evicted"
-    state = executor.get_state()
-    assert (state.handoff_count, state.abort_counts) == (10, {"version_evicted": 1})
+    counters = executor.get_state().counters
+    assert (counters.handoff_count, counters.abort_counts) == (10, {"version_evicted": 1})
 
 
 async def test_request_that_fits_in_the_window_is_not_handed_off(host, executor):
@@ -236,28 +236,45 @@ async def test_admitted_versions_never_decrease_under_load(host, executor):
             assert_matches_version(sink.token_ids, generation.version)
 
 
-@pytest.mark.parametrize("released_versions", [(2,), (1, 2)])
-async def test_eviction_is_cancelled_when_another_version_drains_first(
-    host, executor, monkeypatch, released_versions
-):
-    monkeypatch.setattr("weightcast.agent.retention.IDLE_RETIREMENT_SECONDS", 0.0)
-    monkeypatch.setattr("weightcast.fleet.eviction.DEFAULT_HANDOFF_WINDOW_SECONDS", 1e6)
-    oldest, _ = start_request(executor)
-    await install_version(host, 2)
+async def test_handoffs_stop_when_the_target_has_their_version_again(host, executor):
     generation, sink = start_request(executor, 1 << 40, can_hand_off=True)
-    await install_version(host, 3)
-    await wait_until_async(lambda: [v.pin_count for v in host.get_state().versions] == [1, 1, 0])
-    controller = RetentionController(host, reload_version=None)
-    controller.set_plan(RetentionPlan(1, (1,), (2,)))
-    task = asyncio.create_task(controller.run())
+    await install_version(host, 2)
+    await set_target(host, executor, 2, handoff_seconds=1e6)
     await wait_until_async(lambda: "handoff" in generation._timers)
-    controller.set_plan(RetentionPlan(2, (), released_versions))
-    oldest.cancel()
-    await wait_until_async(lambda: host.get_versions() == [2, 3], 10)
-    await wait_until_async(lambda: "handoff" not in generation._timers, 10)
-    assert not any(resident.is_evicting for resident in host.get_state().versions)
-    assert (sink.outcome, start_request(executor, version=2)[0].version) == (None, 2)
-    assert task.cancel(), task.exception()
+    await set_target(host, executor, 2, 1)
+    await wait_until_async(lambda: "handoff" not in generation._timers)
+    assert (sink.outcome, start_request(executor, version=1)[0].version) == (None, 1)
+
+
+async def test_only_a_direct_training_request_is_reported_as_one(executor):
+    for fields in ({"can_hand_off": True}, {"is_evaluation": True}, {}):
+        start_request(executor, **fields)
+        assert executor.get_state().loads[0].has_direct_training == (not fields)
+
+
+async def test_handoffs_are_spread_by_tokens(host, executor, monkeypatch):
+    start_times = []
+    for index, token_count in enumerate((7000, 1000, 2000)):
+        request = GenerationRequest([1] * token_count, ENDLESS - 1000 * index, can_hand_off=True)
+        generation = executor.start(request, RecordingSink())
+        generation.schedule_handoff = lambda start, *_: start_times.append(start)
+    assert executor.get_state().loads[0].token_count == 10_000
+    monkeypatch.setattr("weightcast.system.randomness.private_random.random", lambda: 0.0)
+    now_seconds = get_boot_seconds()
+    executor._set.served[0].schedule_handoffs("", "", now_seconds, now_seconds + 10)
+    assert [round(seconds - now_seconds) for seconds in start_times] == [0, 7, 8]
+
+
+async def test_version_outside_the_target_is_released_and_a_request_that_returns_stays(
+    host, executor
+):
+    _, sink = start_request(executor, can_hand_off=True)
+    await install_version(host, 2)
+    await set_target(host, executor, 2)
+    assert await sink.wait_for_outcome() == "version_evicted"
+    await wait_until_async(lambda: [load.version for load in executor.get_state().loads] == [2])
+    _, sink = start_request(executor, 150, wait_seconds=1.0, version=1, can_hand_off=True)
+    assert await sink.wait_for_outcome() == "length"
 
 
 async def test_first_request_on_a_version_is_reported_at_once(host, executor):

@@ -16,14 +16,15 @@ from tests.support.host import (
     run_executor,
     wait_for_serving_version,
 )
-from weightcast.agent.retention import RetentionController
+from weightcast.agent.slot_cache import SlotCache
 from weightcast.engines.interface import Engine, GenerationRequest, Model
 from weightcast.engines.standin import StandinEngine
 from weightcast.errors import InvalidRequestError, RequestRefusedError, WeightcastError
 from weightcast.fleet import timing
+from weightcast.system.runtime import get_boot_seconds
 from weightcast.versions.state import MAX_CAUSE_LENGTH
 from weightcast.worker import executor as executor_module
-from weightcast.worker import load_failures
+from weightcast.worker import load_failures, reconciler
 
 
 class GatedEngine(Engine):
@@ -74,6 +75,10 @@ class GatedModel(Model):
 def start_request(executor, max_tokens: int = 1 << 20, **fields):
     sink = RecordingSink()
     return executor.start(GenerationRequest("prompt", max_tokens, **fields), sink), sink
+
+
+def is_retry_due(executor, version: int) -> bool:
+    return get_boot_seconds() >= executor._set.failures.by_version[version].retry_boot_seconds
 
 
 async def serve_version(host, engine, executor, version: int) -> None:
@@ -183,13 +188,13 @@ async def test_version_in_service_keeps_one_of_two_slots(tmp_path, has_failed):
         for version in engine.invalid_versions:
             engine.load_gates[version].set()
     async with open_host(tmp_path, 2) as host, run_executor(tmp_path, engine) as executor:
-        controller = RetentionController(host, reload_version=None)
+        cache = SlotCache(host, fill_slot=None)
         await install_version(host, 1)
         await serve_version(host, engine, executor, 1)
         for version in (2, 3):
             await install_version(host, version)
             await wait_until_async(lambda v=version: v in (*engine.models, *engine.loaded_versions))
-            await controller.free_slot()
+            await cache.free_slot()
             assert (host.get_versions(), start_request(executor, 1)[0].version) == ([1], 1)
         await install_version(host, 4)
         await serve_version(host, engine, executor, 4)
@@ -228,9 +233,10 @@ async def test_repeated_failure_on_an_old_version_is_reported_until_it_loads(tmp
     async with run_executor(tmp_path, create_ungated_engine()) as executor:
         await wait_for_serving_version(executor, 2)
         for can_run in (True, False):
-            executor._failures.record_failure(1, "the server exited", load_seconds=3600)
+            executor._set.failures.record_failure(1, "the server exited", load_seconds=3600)
+            executor._update_served_versions()
             assert executor.get_state().can_run_version(1) == can_run
-        await wait_until_async(lambda: executor._failures.is_retry_due(1))
+        await wait_until_async(lambda: is_retry_due(executor, 1))
         assert await start_request(executor, 1, version=1)[1].wait_for_outcome() == "length"
         assert executor.get_state().can_run_version(1)
 
@@ -256,6 +262,16 @@ async def test_load_that_hangs_is_abandoned_for_a_newer_version(tmp_path, host, 
         await serve_version(host, engine, executor, 3)
 
 
+async def test_hung_first_load_is_abandoned_for_a_newer_version(tmp_path, host, monkeypatch):
+    monkeypatch.setattr(timing, "MIN_LATE_LOAD_SECONDS", 0.0)
+    engine = GatedEngine()
+    async with run_executor(tmp_path, engine) as executor:
+        await wait_until_async(lambda: 1 in engine.models)
+        await install_version(host, 2)
+        await wait_until_async(lambda: list(engine.models) == [2])
+        await serve_version(host, engine, executor, 2)
+
+
 async def test_number_that_a_restored_log_reuses_inherits_no_failure(tmp_path, host, monkeypatch):
     monkeypatch.setattr(load_failures, "MIN_RETRY_DELAY_SECONDS", 1e9)
     engine = GatedEngine()
@@ -272,7 +288,7 @@ async def test_number_that_a_restored_log_reuses_inherits_no_failure(tmp_path, h
 
 
 async def test_in_place_engine_returns_to_the_previous_version(tmp_path, host, monkeypatch):
-    monkeypatch.setattr(executor_module, "_SERVICE_TO_RETRY_RATIO", 1e9)
+    monkeypatch.setattr(reconciler, "SERVICE_TO_RETRY_RATIO", 1e9)
     engine = GatedEngine(max_loaded_versions=1)
     engine.invalid_versions.add(2)
     async with run_executor(tmp_path, engine) as executor:
@@ -285,7 +301,7 @@ async def test_in_place_engine_returns_to_the_previous_version(tmp_path, host, m
         engine.load_gates[2].set()
         await wait_until_async(lambda: executor.get_state().engine_error)
         await wait_for_serving_version(executor, 1)
-        await wait_until_async(lambda: executor._failures.is_retry_due(2))
+        await wait_until_async(lambda: is_retry_due(executor, 2))
         await asyncio.sleep(0.5)  # A retry would begin now.
         assert (start_request(executor)[0].version, engine.loaded_versions) == (1, [1, 2, 1])
         assert "version=2: config.json is missing" in executor.get_state().engine_error
@@ -343,7 +359,7 @@ async def test_retirement_passes_no_unvalidated_request_to_a_loading_model(tmp_p
         engine.models[1].can_resume = Mock(side_effect=InvalidRequestError("unsupported field"))
         start_request(executor, version=1, can_hand_off=True)
         await executor.drain(timeout_seconds=0.0)
-        assert executor.get_state().handoff_count == 1
+        assert executor.get_state().counters.handoff_count == 1
 
 
 async def test_stateful_request_cancels_its_handoff_when_it_starts(tmp_path, host):

@@ -26,14 +26,14 @@ async def test_delay_doubles_only_if_the_model_stops_soon_after_its_load(
     tmp_path, service_seconds, expected_seconds
 ):
     async with run_first_version(tmp_path) as (engine, executor):
-        failures = executor._failures
+        failures = executor._set.failures
         for _ in range(2):
             await wait_for_serving_version(executor, 1)
-            executor._get_serving_version().open_boot_seconds -= service_seconds
-            previous = failures.get_failure(1)
+            executor._set.get_serving_version().open_boot_seconds -= service_seconds
+            previous = failures.by_version.get(1)
             engine.models[1].has_failed.set()
-            await wait_until_async(lambda previous=previous: failures.get_failure(1) != previous)
-        assert failures.get_failure(1).retry_delay_seconds == expected_seconds
+            await wait_until_async(lambda previous=previous: failures.by_version.get(1) != previous)
+        assert failures.by_version[1].retry_delay_seconds == expected_seconds
 
 
 @pytest.mark.parametrize("is_cancelled", [False, True])
@@ -45,19 +45,19 @@ async def test_time_that_a_request_waits_for_a_hung_model_does_not_reset_its_fai
     tmp_path, is_cancelled, wait_seconds, has_recent_token, expected_versions
 ):
     async with run_first_version(tmp_path) as (engine, executor):
-        failures = executor._failures
+        failures = executor._set.failures
         for _ in range(2):
             await wait_for_serving_version(executor, 1)
             engine.models[1].start = lambda request, sink: None
             generation, _ = start_request(executor)
-            served = executor._get_serving_version()
+            served = executor._set.get_serving_version()
             served.open_boot_seconds -= 3600.0
             served._wait_start_boot_seconds -= wait_seconds
             if has_recent_token:
                 generation.add_tokens([1], "a", [0.0])
             if is_cancelled:
                 generation.cancel()
-            previous = failures.get_failure(1)
+            previous = failures.by_version.get(1)
             engine.models[1].has_failed.set()
-            await wait_until_async(lambda previous=previous: failures.get_failure(1) != previous)
-        assert failures.list_failing_versions() == expected_versions
+            await wait_until_async(lambda previous=previous: failures.by_version.get(1) != previous)
+        assert failures.list_failing_versions(5.0) == expected_versions

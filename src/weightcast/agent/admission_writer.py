@@ -53,6 +53,7 @@ class AdmissionWriter:
         self._refusal_code: str = ErrorCode.NOT_READY  # As last announced.
         self.highest_activated_version = 0
         self._newest_known_version = 0
+        self._has_declared_floor = False
         # By address: the version that a worker serves because a newer one fails. It outlives the
         # worker, so that the version is still resident and leased for its successor.
         self.fallback_versions: dict[str, int] = {}
@@ -77,6 +78,8 @@ class AdmissionWriter:
         previous = self.record
         self._update_fallback_versions()
         record = replace(previous, **changes, lease_version=self._select_lease_version())
+        if record.partition.index:
+            record = replace(record, floor_version=self._select_floor_version())
         if record.deadline_boot_seconds:
             record = replace(record, is_generation_disabled=False)
         if record != previous:
@@ -116,6 +119,14 @@ class AdmissionWriter:
             for address, version in versions.items()
             if version >= self.record.lease_version
         }
+
+    def _select_floor_version(self) -> int:
+        """Follow the current version, which bounds any history, until a group declares its own."""
+        version = max((report.floor_version for report in self._get_reports()), default=0)
+        if not self._has_declared_floor:
+            self._has_declared_floor = bool(version and self.highest_activated_version)
+            return self.highest_activated_version
+        return max(min(version, self.highest_activated_version), self.record.floor_version)
 
     def _select_lease_version(self) -> int:
         """Trail the current version for slow engines, as far as P5 allows."""

@@ -1,37 +1,40 @@
-"""Sends a host's heartbeats to every origin, and takes its assignments from one of them."""
+"""Sends a host's heartbeats to every origin's planner, and takes its assignments from one."""
 
 import asyncio
-import contextlib
 import logging
+import math
 import time
 from collections.abc import Callable
 from typing import Protocol
+
+from msgspec.structs import replace
 
 from weightcast.errors import WeightcastError
 from weightcast.fleet.messages import (
     Heartbeat,
     HostAssignment,
+    HostPlan,
     HostReport,
-    RetentionPlan,
     RosterSummary,
 )
 from weightcast.fleet.origin_selection import list_unreachable_indexes, select_origin
 from weightcast.fleet.timing import (
-    ORIGIN_REPLY_TIMEOUT_SECONDS,
     compute_heartbeat_interval,
     compute_min_heartbeat_interval,
+    compute_planner_timeout,
 )
 from weightcast.system.randomness import private_random
 from weightcast.system.runtime import wait_for_event
-from weightcast.system.tasks import run_all
 from weightcast.transport.connection import Connection
-from weightcast.transport.persistent import OriginConnections
+from weightcast.transport.persistent import OriginConnections, PersistentConnection
 from weightcast.versions.state import HostState, truncate_cause
 
 logger = logging.getLogger(__name__)
 
-WORKER_STOP_TIMEOUT_SECONDS = 1.0  # For workers that get their signal together with the agent.
-LAST_HEARTBEAT_TIMEOUT_SECONDS = 1.0
+# Beyond a heartbeat interval, so that a gateway's next query for the version sees the progress.
+FILL_PROGRESS_REPORT_SECONDS = 1.5
+# In a larger fleet, the planners that a host has not selected get only its periodic heartbeats.
+MAX_FULLY_REPORTED_HOST_COUNT = 300
 
 
 class ReportedHost(Protocol):
@@ -49,15 +52,18 @@ class FleetReporter:
         zone: str,
         host: ReportedHost,
         on_parents: Callable[[tuple[str, ...]], object],
-        on_plan: Callable[[RetentionPlan], object],
+        on_plan: Callable[[HostPlan], object],
         get_failed_reload_versions: Callable[[], tuple[int, ...]] = tuple,
         on_leader_address: Callable[[str], object] = lambda address: None,
         get_link_error: Callable[[], str] = str,
         get_cluster_id: Callable[[], str] = str,
-        get_reloaded_bytes: Callable[[], int] = int,
+        get_oldest_history_version: Callable[[], int] = int,
         get_deferred_reload_versions: Callable[[], tuple[int, ...]] = tuple,
+        get_fill_idle_seconds: Callable[[], float] = lambda: math.inf,
+        get_fill_error: Callable[[], str] = str,
     ) -> None:
         self._origins = origins
+        self._planners: list[PersistentConnection] = []  # While it runs.
         self._address = address
         self._zone = zone
         self._host = host
@@ -67,50 +73,31 @@ class FleetReporter:
         self._get_failed_reload_versions = get_failed_reload_versions
         self._get_link_error = get_link_error
         self._get_cluster_id = get_cluster_id
-        self._get_reloaded_bytes = get_reloaded_bytes
+        self._get_oldest_history_version = get_oldest_history_version
         self._get_deferred_reload_versions = get_deferred_reload_versions
+        self._get_fill_idle_seconds = get_fill_idle_seconds
+        self._get_fill_error = get_fill_error
         self._parents: tuple[str, ...] | None = None
-        self._plan = RetentionPlan()
+        self._plan = HostPlan()
         self._summaries: list[RosterSummary | None] = [None] * len(origins)
         self._selected_index: int | None = None
         self._selection_id = 0
         self._host_count = 0
         self._newest_pinned_version = 0
-        self._has_reported_evaluation = False
+        self._reported_keys: list[object] = [None] * len(origins)  # By origin.
         self._has_changed = asyncio.Event()
-        origins.router.add(HostAssignment, self._apply_assignment)
         host.add_change_callback(self._has_changed.set)
 
     async def run(self) -> None:
-        async with asyncio.TaskGroup() as tasks:
+        async with self._origins.dial_planners() as planners, asyncio.TaskGroup() as tasks:
+            self._planners = list(planners)
+            planners.router.add(HostAssignment, self._apply_assignment)
             tasks.create_task(self._report_changes())
             for index in range(len(self._origins)):
                 tasks.create_task(self._report_periodically(index))
 
-    async def send_last_heartbeat(self) -> None:
-        """Call it after `run`. Origins keep a departed host's running evaluations pinned."""
-        if not self._has_reported_evaluation:
-            return
-        with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(WORKER_STOP_TIMEOUT_SECONDS):
-                while self._host.get_state().find_running_evaluations():
-                    self._has_changed.clear()
-                    await self._has_changed.wait()
-        report = self._build_report()
-
-        async def send_heartbeat(index: int) -> None:
-            if (connection := self._origins[index].connection) is not None:
-                with contextlib.suppress(WeightcastError):
-                    await connection.call(
-                        self._build_heartbeat(report, index),
-                        RosterSummary,
-                        timeout_seconds=LAST_HEARTBEAT_TIMEOUT_SECONDS,
-                    )
-
-        await run_all(map(send_heartbeat, range(len(self._origins))))
-
     async def _report_periodically(self, index: int) -> None:
-        origin, is_due = self._origins[index], asyncio.Event()
+        origin, is_due = self._planners[index], asyncio.Event()
 
         def watch_connection(connection: Connection) -> None:
             connection.add_close_callback(is_due.set)
@@ -121,11 +108,13 @@ class FleetReporter:
             is_due.clear()
             summary = None
             if (connection := origin.connection) is not None:
+                report = self._build_report()
+                self._reported_keys[index] = self._compute_change_key(report)
                 try:
                     summary = await connection.call(
-                        self._build_heartbeat(self._build_report(), index),
+                        self._build_heartbeat(report, index),
                         RosterSummary,
-                        timeout_seconds=ORIGIN_REPLY_TIMEOUT_SECONDS,
+                        timeout_seconds=compute_planner_timeout(self._host_count),
                     )
                 except WeightcastError as error:
                     logger.debug("heartbeat failed: origin=%s error=%r", origin.address, error)
@@ -134,21 +123,24 @@ class FleetReporter:
             await wait_for_event(is_due, interval_seconds * private_random.uniform(0.8, 1.0))
 
     async def _report_changes(self) -> None:
-        reported_key: object = None
         next_report_seconds = 0.0
         while await self._has_changed.wait():
             if (delay_seconds := next_report_seconds - time.monotonic()) > 0:
                 await asyncio.sleep(delay_seconds)
             self._has_changed.clear()
             report = self._build_report()
-            if (key := self._compute_change_key(report)) != reported_key:
-                reported_key = key
-                for index, origin in enumerate(self._origins):
-                    if self._summaries[index] is not None:  # No backlog for a hung origin.
-                        origin.send(self._build_heartbeat(report, index))
-                next_report_seconds = time.monotonic() + compute_min_heartbeat_interval(
-                    self._host_count
-                )
+            key = self._compute_change_key(report)
+            for index, planner in enumerate(self._planners):
+                if key != self._reported_keys[index] and self._should_report_changes(index):
+                    self._reported_keys[index] = key
+                    planner.send(self._build_heartbeat(report, index))
+                    gap_seconds = compute_min_heartbeat_interval(self._host_count)
+                    next_report_seconds = time.monotonic() + gap_seconds
+
+    def _should_report_changes(self, index: int) -> bool:
+        if self._summaries[index] is None:  # No backlog for a hung origin.
+            return False
+        return index == self._selected_index or self._host_count <= MAX_FULLY_REPORTED_HOST_COUNT
 
     def _compute_change_key(self, report: HostReport) -> object:
         """Return the parts of `report` that cannot wait for the next periodic heartbeat."""
@@ -160,6 +152,7 @@ class FleetReporter:
             state.current_version,
             state.refusal_code,
             state.client_addresses,
+            state.own_engines,
             state.linked_leader_addresses,
             self._newest_pinned_version,
             [
@@ -170,25 +163,30 @@ class FleetReporter:
                 (w.address, w.is_draining, w.serving_version, w.loaded_version, w.refusal_code)
                 for w in state.workers
             ],
-            [(bool(w.remaining_reload_count), w.failed_version) for w in state.workers],
-            report.plan.sequence,
-            report.plan.engine_assignments,
+            [(w.loading_version, w.unloading_version, w.failed_version) for w in state.workers],
+            report.plan.slot_versions,
+            # The first load of each version changes `loadable_version` in every plan.
+            [replace(t, loadable_version=0) for t in report.plan.worker_targets.values()],
+            report.failed_reload_versions,
+            report.deferred_reload_versions,
         )
 
     def _build_report(self) -> HostReport:
         state, failed_versions = self._host.get_state(), self._get_failed_reload_versions()
-        self._has_reported_evaluation |= bool(state.find_running_evaluations())
         link_error = truncate_cause(self._get_link_error())
+        max_seconds = compute_heartbeat_interval(self._host_count) + FILL_PROGRESS_REPORT_SECONDS
         return HostReport(
             self._address,
             self._zone,
             state,
             self._plan,
-            failed_versions,
-            link_error,
-            self._get_cluster_id(),
-            self._get_reloaded_bytes(),
-            self._get_deferred_reload_versions(),
+            failed_reload_versions=failed_versions,
+            deferred_reload_versions=self._get_deferred_reload_versions(),
+            link_error=link_error,
+            cluster_id=self._get_cluster_id(),
+            oldest_history_version=self._get_oldest_history_version(),
+            has_fill_progress=self._get_fill_idle_seconds() <= max_seconds,
+            fill_error=truncate_cause(self._get_fill_error()),
         )
 
     def _build_heartbeat(self, report: HostReport, index: int) -> Heartbeat:
@@ -206,14 +204,23 @@ class FleetReporter:
             logger.debug("selected planner: origin=%s", self._origins[selected_index].address)
             previous_index, self._selected_index = self._selected_index, selected_index
             self._selection_id += 1
-            report = self._build_report()
-            for changed_index in (previous_index, selected_index):
-                if changed_index is not None:
-                    self._origins[changed_index].send(self._build_heartbeat(report, changed_index))
+            # Every host loses a planner at once, and a burst would make the next one time out.
+            delay_seconds = compute_min_heartbeat_interval(self._host_count)
+            asyncio.get_running_loop().call_later(
+                private_random.uniform(0, delay_seconds) * (previous_index is not None),
+                self._announce_selection,
+                previous_index,
+                selected_index,
+            )
+
+    def _announce_selection(self, *indexes: int | None) -> None:
+        for index in indexes:
+            if index is not None and (connection := self._planners[index].connection):
+                connection.send(self._build_heartbeat(self._build_report(), index))
 
     def _apply_assignment(self, connection: Connection, assignment: HostAssignment) -> None:
         index = self._selected_index
-        if index is None or connection is not self._origins[index].connection:
+        if index is None or connection is not self._planners[index].connection:
             return
         self._on_leader_address(assignment.leader_address)
         if assignment.parents != self._parents:

@@ -4,45 +4,50 @@ import asyncio
 import contextlib
 import logging
 import math
-import os
 from collections import Counter
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Mapping
 from dataclasses import dataclass
 from pathlib import Path
 
 from weightcast.agent.admission_writer import AdmissionWriter
-from weightcast.agent.holder_file import HOLDER_FILE
+from weightcast.agent.directory_files import DirectoryFiles
+from weightcast.agent.eviction import are_weights_copied
+from weightcast.agent.shared_resources import SharedResources
 from weightcast.agent.slot import Slot
 from weightcast.agent.slot_monitor import SlotMonitor
-from weightcast.agent.slot_pool import SlotPool
-from weightcast.broadcast.pacer import Pacer
+from weightcast.agent.slot_pool import MIN_SLOT_COUNT, SlotPool
+from weightcast.agent.version_store import VersionStore
+from weightcast.config import DEFAULT_MODEL
 from weightcast.errors import ConfigurationError, ErrorCode
 from weightcast.format.manifest import Manifest
 from weightcast.format.partition import WHOLE_VERSION, Partition
 from weightcast.format.version_data import VersionData
 from weightcast.log.entry import ClusterSettings, LogEntry
-from weightcast.system.directories import LOCK_FILE, lock_directory
+from weightcast.store.deltas import compute_cache_limit
 from weightcast.system.runtime import get_boot_seconds, wait_for_event
 from weightcast.system.tasks import cancel_tasks, run_all, start_task
 from weightcast.versions.admission import (
     open_admission_file,
     read_admission_record,
-    write_admission_record,
 )
 from weightcast.versions.layout import (
-    ADMISSION_FILE,
-    SLOTS_DIRECTORY,
     SOCKET_FILE,
-    VERSIONS_DIRECTORY,
     RecordHeader,
     SlotState,
 )
-from weightcast.versions.link import EngineNotices, LinkServer, WorkerReport
-from weightcast.versions.state import EngineAssignment, HostState, ResidentVersion, truncate_cause
+from weightcast.versions.link import EngineNotices, LinkServer, VersionReply, WorkerReport
+from weightcast.versions.state import (
+    HostState,
+    OwnEngineState,
+    ResidentVersion,
+    WorkerTarget,
+    truncate_cause,
+)
 
 logger = logging.getLogger(__name__)
 
-MIN_RESIDENT_VERSIONS = 2  # One serves while the next is downloaded.
+# A slow worker admits on a version for this long after the next one's activation.
+_ADMISSION_OVERLAP_SECONDS = 30.0
 # How long a pin may delay a slot that is needed now. Revocation is safe, so this can be short.
 REVOCATION_GRACE_SECONDS = 0.25
 _EVICTION_POLL_SECONDS = 0.05
@@ -74,22 +79,31 @@ class Host:
         directory: Path,
         max_resident_versions: int,
         release_data: Callable[[VersionData], Awaitable[None]],
-        pacer: Pacer | None = None,
+        shared: SharedResources | None = None,
         partition: Partition = WHOLE_VERSION,
         replica: str = "",
+        history_bytes: int | None = None,
+        holds_whole_versions: bool = False,
+        model: str = DEFAULT_MODEL,
     ) -> None:
-        if max_resident_versions < MIN_RESIDENT_VERSIONS:
+        if max_resident_versions < MIN_SLOT_COUNT:
             raise ConfigurationError(
-                f"{max_resident_versions=} is below the minimum of {MIN_RESIDENT_VERSIONS}"
+                f"{max_resident_versions=} is below the minimum of {MIN_SLOT_COUNT}"
             )
         self.max_resident_versions = max_resident_versions
-        self.partition = partition
+        self.partition = WHOLE_VERSION if holds_whole_versions else partition  # What it stores.
+        self._served_partition = partition
+        self.version_store = VersionStore(history_bytes)
         self.revocation_count = 0
-        self._directory = directory
+        self.directory = directory
         self._release_data = release_data
-        pacer = pacer or Pacer()
-        self._pool = SlotPool(directory, max_resident_versions, pacer, partition)
-        self._monitor = SlotMonitor(self.revoke_corrupt_version, pacer.wait_for_budget)
+        shared = shared or SharedResources()
+        self._pool = SlotPool(
+            directory, max_resident_versions, shared, self.partition, model, self._count_cache_bytes
+        )
+        self._monitor = SlotMonitor(
+            self.revoke_corrupt_version, shared.pacer.wait_for_budget, shared.count_models
+        )
         self._residents: dict[int, _Resident] = {}
         self._filling_slots: dict[VersionData, Slot] = {}
         self._evictions: set[asyncio.Task[None]] = set()
@@ -99,45 +113,49 @@ class Host:
             self._get_reports, self._notify_workers, self._announce_change, partition, replica
         )
         self._update_error = ""
-        self._lock_descriptor = -1
+        self._files = DirectoryFiles(directory, self._admission)
         self._link: LinkServer | None = None
         self._engine_notices = EngineNotices()
         self._change_callbacks: list[Callable[[], object]] = []
+
+    def reserve_stored_versions(self) -> None:
+        """Reserve the memory of the versions that `open` will find, if the limit permits."""
+        self._pool.reserve_stored_versions()
 
     async def open(self) -> StoredVersions:
         """Close admission and return the stored versions whose content matches their entry.
 
         The caller checks each entry against the log, then calls `adopt_version` or `drop_version`.
         """
-        self._lock_descriptor = lock_directory(self._directory)
-        has_agent_file = any((self._directory / n).exists() for n in (ADMISSION_FILE, HOLDER_FILE))
-        for path in (self._directory / SLOTS_DIRECTORY, self._directory / VERSIONS_DIRECTORY):
-            if not has_agent_file and path.is_dir() and any(path.iterdir()):
-                raise ConfigurationError(
-                    f"{path} was not created by an agent, which would delete its content"
-                )
+        self._files.acquire_lock()
         with contextlib.suppress(ConfigurationError):  # The record has another format.
-            self._admission.record = read_admission_record(self._directory)
+            self._admission.record = read_admission_record(self.directory)
+        previous = self._admission.record
         try:
-            self._admission.descriptor = open_admission_file(self._directory)
+            self._admission.descriptor = open_admission_file(self.directory)
             self._admission.reset()
             versions = await asyncio.to_thread(self._pool.recover_versions)
             pinned_versions = {entry.version for slot, entry, _ in versions if slot.has_pins()}
             self._open_link()
         except OSError as error:
             raise ConfigurationError(
-                f"cannot use data directory {self._directory}: {error.strerror}"
+                f"cannot use data directory {self.directory}: {error.strerror}"
             ) from error
         for slot, entry, data in versions:
             self._add_resident(_Resident(slot, entry, data, is_adopted=False))
-        await self._wait_for_reports(pinned_versions)
+        if 0 < previous.lease_version < previous.current_version:
+            pinned_versions.add(previous.lease_version)  # An engine may need it without a pin.
+        await self._wait_for_reports(pinned_versions, previous.own_engine_count)
         return [(entry, data) for _, entry, data in reversed(versions)]
 
-    async def _wait_for_reports(self, pinned_versions: set[int]) -> None:
+    async def _wait_for_reports(self, pinned_versions: set[int], own_engine_count: int) -> None:
         """The lease never moves back, so it must know the versions in service from the start."""
         deadline_seconds = get_boot_seconds() + _REPORT_TIMEOUT_SECONDS
-        while get_boot_seconds() < deadline_seconds and pinned_versions.difference(
-            *({*r.pin_counts, *r.get_needed_versions(0)} for r in self._get_reports())
+        while get_boot_seconds() < deadline_seconds and (
+            len(self._list_own_engines()) < own_engine_count
+            or pinned_versions.difference(
+                *({*r.pin_counts, *r.get_needed_versions(0)} for r in self._get_reports())
+            )
         ):
             await self._wait_for_eviction_progress()
 
@@ -152,6 +170,7 @@ class Host:
         self._open_link()
         for version, resident in list(self._residents.items()):
             resident.is_adopted = False
+            self.cancel_eviction(version)
             if resident.eviction:  # It could be the new head, which must not be evicting.
                 await self.drop_version(version)
             else:
@@ -169,18 +188,10 @@ class Host:
 
     async def _repair_files(self) -> None:
         """Cleaners such as systemd-tmpfiles delete single files that look unused."""
-        names = LOCK_FILE, ADMISSION_FILE, SOCKET_FILE, SLOTS_DIRECTORY, VERSIONS_DIRECTORY
         previous_names: list[str] = []
         while True:
             await asyncio.sleep(_REPAIR_POLL_SECONDS)
-            is_unlinked = not os.fstat(self._admission.descriptor).st_nlink
-            missing_names = [name for name in names if not (self._directory / name).exists()]
-            if not self._directory.exists() or (
-                is_unlinked and ADMISSION_FILE not in missing_names
-            ):
-                raise ConfigurationError(
-                    f"data directory {self._directory} was deleted; restart the agent to refill it"
-                )
+            missing_names = self._files.list_missing_names()
             if missing_names and missing_names == previous_names:  # The deletion has ended.
                 logger.warning("recreating deleted files: names=%r", missing_names)
                 self._recreate_files(missing_names)
@@ -191,15 +202,7 @@ class Host:
             self._admission.repair_file()
 
     def _recreate_files(self, missing_names: list[str]) -> None:
-        if not os.fstat(self._lock_descriptor).st_nlink:  # Raises if another agent has started.
-            lock_descriptor = lock_directory(self._directory)
-            os.close(self._lock_descriptor)
-            self._lock_descriptor = lock_descriptor
-        if ADMISSION_FILE in missing_names:
-            descriptor = open_admission_file(self._directory)
-            write_admission_record(descriptor, self._admission.record)
-            os.close(self._admission.descriptor)
-            self._admission.descriptor = descriptor
+        self._files.recreate_files(missing_names)
         if SOCKET_FILE in missing_names and self._link is not None:
             self._link.replace_socket_file()
         self._pool.create_directories()
@@ -213,10 +216,7 @@ class Host:
             self._link.close()
             self._link = None
             await asyncio.to_thread(self._pool.close)
-        for descriptor in (self._admission.descriptor, self._lock_descriptor):
-            if descriptor >= 0:
-                os.close(descriptor)
-        self._lock_descriptor = self._admission.descriptor = -1
+        self._files.close()
 
     def add_change_callback(self, callback: Callable[[], object]) -> None:
         """Call `callback` whenever `get_state()` may have changed, worker load included."""
@@ -251,8 +251,44 @@ class Host:
         return self._pool.has_spare_slot or bool(self._releases) or can_add_slot
 
     @property
-    def needs_allocation(self) -> bool:
-        return self._pool.needs_allocation
+    def has_ready_slot(self) -> bool:
+        """Whether a download could start without allocating memory."""
+        pool = self._pool
+        return (pool.has_spare_slot and not pool.needs_allocation) or bool(self._releases)
+
+    @property
+    def reserved_bytes(self) -> int:
+        """This model's part of the agent's memory limit."""
+        return self._pool.reserved_bytes
+
+    def _count_cache_bytes(self, version_size: int) -> int:
+        payload_bytes = min(version_size, compute_cache_limit(version_size))
+        return payload_bytes + self.version_store.get_limit(version_size)
+
+    def count_reserved_bytes(self, version_size: int) -> int:
+        return self._pool.count_reserved_bytes(version_size)
+
+    def compute_history_seconds(self) -> float:
+        """Return how long after the next version's activation a request can have a pin."""
+        return (self._admission.record.max_pin_seconds or math.inf) + _ADMISSION_OVERLAP_SECONDS
+
+    def get_local_pin_versions(self) -> set[int]:
+        """Return the versions that processes other than workers have pinned."""
+        reports = [report for report in self._get_reports() if report.state is None]
+        return {version for report in reports for version in report.pin_counts}
+
+    def get_version_requests(self) -> dict[int, int | str]:
+        """Return the numbers and tags that processes wait for, by request ID."""
+        return {key: item for r in self._get_reports() for key, item in r.version_requests.items()}
+
+    def get_retained_versions(self) -> set[int]:
+        return {version for report in self._get_reports() for version in report.retained_versions}
+
+    def set_version_replies(self, replies: Mapping[int, VersionReply]) -> None:
+        if replies != self._engine_notices.replies:
+            self._engine_notices.replies = replies
+            if self._link is not None:
+                self._link.notify_requesters()
 
     def has_workers(self) -> bool:
         """Any process that uses `LocalVersions` counts."""
@@ -270,6 +306,9 @@ class Host:
     def get_data(self, version: int) -> VersionData | None:
         resident = self._residents.get(version)
         return resident.data if resident and resident.is_adopted else None
+
+    def get_entry(self, version: int) -> LogEntry:
+        return self._residents[version].entry
 
     def find_upload(self, update_id: str) -> VersionData | None:
         """Return any resident version of that upload. After a rollback there can be several."""
@@ -296,7 +335,7 @@ class Host:
             is_admitting=not refusal_code,
             refusal_code=refusal_code,
             max_resident_versions=self.max_resident_versions,
-            resident_bytes=self._pool.allocated_bytes,
+            resident_bytes=self._pool.allocated_bytes + self.version_store.size_bytes,
             versions=tuple(
                 ResidentVersion(
                     version,
@@ -313,8 +352,11 @@ class Host:
             linked_leader_addresses=tuple(filter(None, (r.linked_leader_address for r in reports))),
             target_version=self.target_version,
             local_client_count=sum(report.state is None for report in reports),
-            partition=self.partition,
+            partition=self._served_partition,
+            holds_whole_versions=self.partition.is_whole,
             replica=self._admission.record.replica,
+            exceeds_memory_limit=self._pool.exceeds_memory_limit and bool(self._update_error),
+            own_engines=self._list_own_engines(),
         )
 
     def set_update_error(self, cause: str) -> None:
@@ -356,7 +398,8 @@ class Host:
     async def prepare_free_slots(self, manifest: Manifest) -> None:
         """Start to allocate free slots for versions like `manifest`, in the background."""
         try:
-            await self._pool.prepare_spare_slots(manifest)
+            is_copied = are_weights_copied(self.get_state())
+            await self._pool.prepare_spare_slots(manifest, are_weights_copied=is_copied)
         except (OSError, RuntimeError, MemoryError) as error:  # `acquire_slot` allocates instead.
             logger.warning("cannot prepare a spare slot: error=%r", error)
 
@@ -398,21 +441,21 @@ class Host:
 
     def set_head_version(self, version: int) -> None:
         self._engine_notices.head_version = version  # Sent in answer to each worker's next report.
-        if not (self.partition.is_whole or self.partition.index):
+        if not (self._served_partition.is_whole or self._served_partition.index):
             self._admission.update(head_version=version)
 
-    def set_engine_assignments(
-        self, assignments: dict[str, EngineAssignment], loadable_version: int
-    ) -> None:
-        notices = self._engine_notices
-        if (assignments, loadable_version) != (notices.assignments, notices.loadable_version):
-            notices.assignments, notices.loadable_version = assignments, loadable_version
+    def set_worker_targets(self, targets: Mapping[str, WorkerTarget]) -> None:
+        if targets != self._engine_notices.targets:
+            self._engine_notices.targets = targets
             self._notify_workers()
 
     def record_update_progress(self) -> None:
         """A replica's leader replaces no member that progresses. Writes at most once a second."""
-        if self.partition.index:
+        if self._served_partition.index:
             self._admission.update(progress_boot_seconds=int(get_boot_seconds()))
+
+    def record_named_models(self) -> None:
+        self._admission.update(has_named_models=True)
 
     def set_leader_address(self, address: str) -> None:
         self._admission.update(leader_address=address)
@@ -535,10 +578,11 @@ class Host:
         """An engine keeps its copy after the eviction, and nothing could then find a change."""
         version = resident.entry.version
         states = (report.state for report in self._get_reports() if report.state)
-        if resident.is_dropped or not any(
+        is_copied = any(version in report.copied_versions for report in self._get_reports()) or any(
             state.copies_weights and version in (state.loaded_version, state.loading_version)
             for state in states
-        ):
+        )
+        if resident.is_dropped or not is_copied:
             return
         start_seconds = get_boot_seconds()
         recheck = start_task(self._evictions, self._monitor.recheck_version(resident.data))
@@ -568,17 +612,18 @@ class Host:
         if self._link is not None:
             self._link.close()
         agent_id = self._admission.record.agent_id
-        self._link = LinkServer(
-            self._directory, agent_id, self._engine_notices, self._handle_report
-        )
+        self._link = LinkServer(self.directory, agent_id, self._engine_notices, self._handle_report)
 
     def _get_reports(self) -> list[WorkerReport]:
         return list(self._link.reports.values()) if self._link else []
 
+    def _list_own_engines(self) -> tuple[OwnEngineState, ...]:
+        return tuple(report.own_engine for report in self._get_reports() if report.own_engine)
+
     def _handle_report(self) -> None:
         self._monitor.add_processes(self._link.get_process_ids() if self._link else [])
         self._eviction_wakeup.set()
-        self._admission.update()
+        self._admission.update(own_engine_count=len(self._list_own_engines()))
         self._announce_change()
 
     def _notify_workers(self) -> None:

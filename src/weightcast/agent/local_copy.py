@@ -1,12 +1,13 @@
-"""Fills the slot of a rollback from bytes that the host already has."""
+"""Fills a slot from bytes that the host already has, in one parallel pass."""
 
 import asyncio
 from collections.abc import Callable
 
 from weightcast.broadcast.pacer import Pacer
-from weightcast.codec.base_ranges import copy_bytes
-from weightcast.format.digest import hash_chunk
+from weightcast.errors import ChecksumMismatchError
+from weightcast.format.manifest import ChunkRange
 from weightcast.format.version_data import VersionData
+from weightcast.store.changes import Route
 from weightcast.system.parallel import MAX_THREAD_COUNT, get_thread_pool, run_in_parallel
 from weightcast.system.runtime import wait_for_event
 from weightcast.system.tasks import run_all, run_in_thread
@@ -15,25 +16,33 @@ PROGRESS_INTERVAL_SECONDS = 0.2
 
 
 class LocalCopy:
-    """`data.table` is trusted. Without a `source`, the slot's former content is only verified."""
+    """Removes from `missing_indexes` each chunk that matches `data.table`, which is trusted.
 
-    def __init__(self, data: VersionData, source: VersionData | None, pacer: Pacer) -> None:
+    `route` leads from `source` to `data`. Without a `source`, the slot's content is only verified.
+    """
+
+    def __init__(
+        self,
+        data: VersionData,
+        source: VersionData | None,
+        pacer: Pacer,
+        route: Route,
+        missing_indexes: set[int],
+    ) -> None:
         self.source = source
-        self.has_mismatch = False
         self._data = data
         self._pacer = pacer
-        self._indexes = data.layout.list_chunks(data.partition)
-        self._verified_indexes: list[int] = []
+        self._route = route
+        self._missing_indexes = missing_indexes
         self._is_interrupted = False
         self._ended = asyncio.Event()
 
-    async def run(self, get_deadline: Callable[[], float]) -> bool:
-        """Return whether every chunk matches its digest."""
+    async def run(self, get_deadline: Callable[[], float]) -> None:
+        """Raise ChecksumMismatchError at the first chunk that differs."""
         try:
             await run_all([self._fill_in_threads(), self._report_progress(get_deadline)])
         finally:
             self._ended.set()  # A cancellation can precede the start of the threads.
-        return len(self._verified_indexes) == len(self._indexes)
 
     async def stop(self) -> None:
         """Return once no thread reads `source`."""
@@ -45,7 +54,9 @@ class LocalCopy:
 
     async def _fill_in_threads(self) -> None:
         def fill_chunks() -> None:
-            run_in_parallel(self._fill_chunk, self._indexes, MAX_THREAD_COUNT)
+            # No kernel patches the short last range of a file, so it is the slowest.
+            ranges = sorted(self._route.list_ranges(self._data), key=lambda item: item.length)
+            run_in_parallel(self._fill_range, ranges, MAX_THREAD_COUNT)
 
         try:
             await run_in_thread(get_thread_pool(), fill_chunks, self._interrupt)
@@ -53,19 +64,24 @@ class LocalCopy:
             self._ended.set()
 
     async def _report_progress(self, get_deadline: Callable[[], float]) -> None:
+        chunk_count = max(len(self._missing_indexes), 1)
         with self._pacer.track_update(self._data.size) as report_progress:
             while not await wait_for_event(self._ended, PROGRESS_INTERVAL_SECONDS):
-                done_share = len(self._verified_indexes) / max(len(self._indexes), 1)
+                done_share = max(0.0, 1 - len(self._missing_indexes) / chunk_count)
                 report_progress(done_share, get_deadline())
 
-    def _fill_chunk(self, index: int) -> None:
-        if self._is_interrupted or self.has_mismatch:
+    def _fill_range(self, byte_range: ChunkRange) -> None:
+        indexes = self._data.layout.find_chunks(byte_range)
+        if self._is_interrupted or self._missing_indexes.isdisjoint(indexes):
             return
         self._pacer.wait_for_budget()
-        content = self._data.get_chunk(index)
+        self._missing_indexes.update(indexes)
         if self.source is not None:
-            copy_bytes(content, self.source.get_chunk(index))
-        if hash_chunk(content) == self._data.table.get_row(index).digest:
-            self._verified_indexes.append(index)
-        else:
-            self.has_mismatch = True
+            digest = self._route.rebuild_range(self.source, self._data, byte_range)
+            if digest == self._data.table.get_row(indexes[0]).digest:
+                self._missing_indexes.remove(indexes[0])
+                return
+        for index in indexes:
+            if not self._data.table.get_row(index).matches_digest(self._data.get_chunk(index)):
+                raise ChecksumMismatchError(f"a copy of chunk {index=} differs from its digest")
+            self._missing_indexes.remove(index)

@@ -1,37 +1,37 @@
-"""The agent process: one per host. It relays chunks and owns the host's version slots."""
+"""The agent process: one per host. It relays chunks and owns its models' version slots."""
 
 import asyncio
-import functools
+import contextlib
 import logging
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Sequence
+from functools import partial
 from pathlib import Path
 
+from weightcast.agent.adapter_cache import AdapterCache
 from weightcast.agent.cpu_load import monitor_cpu_load
-from weightcast.agent.fleet_reporter import FleetReporter
 from weightcast.agent.health import report_health
-from weightcast.agent.holder_file import compute_host_id, exchange_holder_id
-from weightcast.agent.host import Host, StoredVersions
-from weightcast.agent.log_follower import LogDivergedError, LogFollower
-from weightcast.agent.metrics import report_metrics, report_process_metrics
-from weightcast.agent.relay import Relay
-from weightcast.agent.updater import Updater
-from weightcast.broadcast.node import BroadcastNode, NodeKind
-from weightcast.config import ClusterConfig
-from weightcast.fleet.messages import RetentionPlan
+from weightcast.agent.host import Host
+from weightcast.agent.metrics import report_metrics
+from weightcast.agent.model_directories import open_model_directories
+from weightcast.agent.model_service import ModelService
+from weightcast.agent.shared_resources import SharedResources
+from weightcast.config import (
+    DEFAULT_ADAPTER_CACHE_BYTES,
+    DEFAULT_MODEL,
+    ClusterConfig,
+    get_model_directory,
+)
 from weightcast.format.partition import WHOLE_VERSION, Partition
-from weightcast.log.entry import LogEntry
-from weightcast.sessions.origin_clocks import OriginClocks
 from weightcast.system.parallel import start_pool_threads
 from weightcast.system.runtime import run_until_stopped
-from weightcast.system.tasks import lower_thread_priority, run_all
-from weightcast.transport.persistent import OriginConnections
-from weightcast.transport.router import Role, Router
+from weightcast.system.tasks import lower_thread_priority
+from weightcast.transport.router import Router
 from weightcast.transport.server import Server
+from weightcast.versions.adapter_link import ADAPTERS_DIRECTORY
 
 logger = logging.getLogger(__name__)
 
 OPTIONAL_STEP_RETRY_SECONDS = 1.0
-CLOCK_READ_INTERVAL_SECONDS = 60.0  # At 10,000 hosts, one read for every nine heartbeats.
 
 
 async def run_optional_step(run: Callable[[], Awaitable[None]]) -> None:
@@ -54,110 +54,60 @@ async def serve_agent(
     stop: asyncio.Event,
     partition: Partition = WHOLE_VERSION,
     replica: str = "",
+    history_bytes: int | None = None,
+    holds_whole_versions: bool = False,
+    models: Sequence[str] = (DEFAULT_MODEL,),
+    memory_limit_bytes: int | None = None,
+    adapter_cache_bytes: int = DEFAULT_ADAPTER_CACHE_BYTES,
 ) -> None:
     lower_thread_priority(0)  # Workers keep their time slice, and the loop gets events in batches.
     start_pool_threads()  # A stream would start them at its own, low priority.
-    node = BroadcastNode(config, NodeKind.AGENT, advertised_address)
-    relay = Relay(node, lambda data, cause: host.revoke_corrupt_version(data, cause))
-    host: Host = Host(
-        data_directory,
-        max_resident_versions,
-        relay.withdraw_version,
-        node.pacer,
-        partition,
-        replica,
+    shared = SharedResources(memory_limit_bytes)
+    server = Server(config.select_model(models[0]), listen_address, Router())
+
+    def create_service(model: str) -> ModelService:
+        create_host = partial(
+            Host,
+            get_model_directory(data_directory, model),
+            max_resident_versions,
+            shared=shared,
+            partition=partition,
+            replica=replica,
+            history_bytes=history_bytes,
+            holds_whole_versions=holds_whole_versions,
+            model=model,
+        )
+        view = server if model == models[0] else server.add_model(model)
+        adapter_cache = shared.adapter_caches[model] = AdapterCache(
+            get_model_directory(data_directory, model) / ADAPTERS_DIRECTORY,
+            adapter_cache_bytes,
+            shared.check_adapter_memory,
+        )
+        service = ModelService(
+            view, create_host, shared.pacer, advertised_address, zone, stop, adapter_cache
+        )
+        server.http_routes[f"/health/{model}"] = partial(report_health, [service])
+        return service
+
+    services = list(map(create_service, models))
+    hosts = [service.host for service in services]
+    server.http_routes["/health"] = partial(report_health, services)
+    server.http_routes["/metrics"] = lambda: report_metrics(
+        {service.config.model: service.list_metrics() for service in services}
     )
-    server = Server(config, listen_address, Router())
-    node.attach_server(server)
-    server.http_routes["/health"] = lambda: report_health(host, node.describe_link_failure())
-    server.http_routes["/metrics"] = report_process_metrics
     config.require_origins()
-
-    async def follow_log(origins: OriginConnections, stored_versions: StoredVersions) -> None:
-        updater = Updater(origins, relay, host)
-
-        def handle_head(entry: LogEntry) -> None:
-            assert follower.settings is not None
-            host.set_settings(follower.settings)
-            host.set_head_version(entry.version)
-            updater.set_head(entry)
-
-        def apply_plan(plan: RetentionPlan) -> None:
-            updater.retention.set_plan(plan)
-            host.set_engine_assignments(plan.engine_assignments, plan.loadable_version)
-
-        async def run_updater() -> None:
-            # The follower notices the loss of an adopted version only after its first read.
-            await follower.has_started.wait()
-            await updater.run(stored_versions)
-
-        follower = LogFollower(
-            origins,
-            handle_head,
-            host.set_admission,
-            host.observe_version,
-            advertised_address,
-            functools.partial(exchange_holder_id, data_directory, advertised_address),
-            host.apply_revocations,
-            compute_host_id(data_directory, advertised_address),
-            lambda: stop.is_set() and host.try_disabling_generation(),
-        )
-        host.add_lease_callback(
-            lambda version: follower.set_serving_version(version, host.highest_activated_version)
-        )
-        reporter = FleetReporter(
-            origins,
-            advertised_address,
-            zone,
-            host,
-            node.set_parents,
-            apply_plan,
-            updater.retention.get_failed_reload_versions,
-            host.set_leader_address,
-            node.describe_link_failure,
-            lambda: follower.settings.cluster_id if follower.settings else "",
-            lambda: updater.reloaded_bytes,
-            updater.retention.get_deferred_reload_versions,
-        )
-        server.http_routes["/metrics"] = lambda: report_metrics(
-            origins, node, host, follower, updater
-        )
-        clocks = OriginClocks(origins, CLOCK_READ_INTERVAL_SECONDS, host.set_clock_offsets)
-        steps = follower.run(), reporter.run(), run_updater(), updater.retention.run(), clocks.run()
-        try:
-            await run_all(steps)
-        finally:
-            if stop.is_set():
-                await reporter.send_last_heartbeat()
-
-    async def follow_each_log(stored_versions: StoredVersions) -> None:
-        """After a divergence, only the slots remain, and each is checked against the log again."""
-        while True:
-            try:
-                async with OriginConnections(config, Role.FLEET) as origins:
-                    await follow_log(origins, stored_versions)
-            except LogDivergedError as error:
-                logger.error("the log has diverged: error=%r", str(error))
-                stored_versions = await host.reopen(str(error))
-
-    try:
-        async with server:
-            stored_versions = await host.open()
-            logger.info(
-                "agent started: address=%s zone=%r partition=%s replica=%r",
-                advertised_address,
-                zone,
-                partition,
-                replica,
-            )
-            await run_until_stopped(
-                stop,
-                relay.run(),
-                run_optional_step(
-                    lambda: monitor_cpu_load(node.pacer, host.has_workers, host.has_requests)
-                ),
-                host.run(),
-                follow_each_log(stored_versions),
-            )
-    finally:
-        await host.close()
+    monitor_load = partial(
+        monitor_cpu_load,
+        shared.pacer,
+        lambda: any(host.has_workers() for host in hosts),
+        lambda: any(host.has_requests() for host in hosts),
+    )
+    async with contextlib.AsyncExitStack() as stack:
+        for host in hosts:
+            stack.push_async_callback(host.close)
+        await stack.enter_async_context(server)
+        stack.enter_context(open_model_directories(data_directory, models))
+        for host in hosts:  # Before any download, so that a restart changes no model's share.
+            host.reserve_stored_versions()
+        runs = (service.run() for service in services)
+        await run_until_stopped(stop, run_optional_step(monitor_load), *runs)

@@ -9,6 +9,7 @@ from weightcast.broadcast.node import BroadcastNode, Download
 from weightcast.broadcast.state.chain_source import NO_LAG, ReceiverLag
 from weightcast.codec.chunk_decoder import prepare_decoders
 from weightcast.format.version_data import VersionData
+from weightcast.store.changes import Route
 from weightcast.store.content import ContentStore
 from weightcast.store.deltas import PayloadCache
 from weightcast.system.tasks import call_on_loop
@@ -27,11 +28,11 @@ class Relay:
     ) -> None:
         self.node = node
         self._on_corruption = on_corruption
-        self._cache = PayloadCache()
+        self.cache = PayloadCache()
         self._downloads: dict[ContentStore, Download] = {}
         self._served_copies: dict[str, VersionData] = {}  # By update ID.
         self._standby_copies: list[VersionData] = []  # Of served uploads, after a rollback.
-        self._local_copy: LocalCopy | None = None
+        self._local_copies: set[LocalCopy] = set()
         self._loop = asyncio.get_running_loop()
 
     async def run(self) -> None:
@@ -43,9 +44,9 @@ class Relay:
                 previous_count = byte_count
                 byte_count = self.node.uploaded_bytes + self.node.downloaded_bytes
                 if byte_count == previous_count:
-                    self._cache.remove_compressed_payloads()
+                    self.cache.remove_compressed_payloads()
                     if (state := (byte_count, set(self._served_copies))) != scanned_state:
-                        self._cache.remove_unreachable_payloads(self._served_copies)
+                        self.cache.remove_unreachable_payloads(self._served_copies)
                         scanned_state = state
         finally:
             self.node.close()
@@ -57,17 +58,21 @@ class Relay:
             self.node.serve_version(self._create_store(data, None), data.compute_chunk_mask())
 
     async def fill_locally(
-        self, data: VersionData, source: VersionData | None, get_deadline: Callable[[], float]
-    ) -> bool:
-        """See LocalCopy. After a failure, `source` is withdrawn or reported as corrupt."""
-        self._local_copy = copy = LocalCopy(data, source, self.node.pacer)
+        self,
+        data: VersionData,
+        source: VersionData | None,
+        get_deadline: Callable[[], float],
+        route: Route,
+        missing_indexes: set[int],
+    ) -> None:
+        """See LocalCopy. It returns early if `source` is withdrawn."""
+        self._local_copies.add(
+            copy := LocalCopy(data, source, self.node.pacer, route, missing_indexes)
+        )
         try:
-            is_complete = await copy.run(get_deadline)
+            await copy.run(get_deadline)
         finally:
-            self._local_copy = None
-        if source is not None and copy.has_mismatch:
-            self._on_corruption(source, "a copy of it differs from its digest")
-        return is_complete
+            self._local_copies.remove(copy)
 
     def start_download(
         self, data: VersionData, base: VersionData | None, lag: ReceiverLag = NO_LAG
@@ -84,8 +89,8 @@ class Relay:
         """Stop using the files of `data`. A download that had it as its base goes on without."""
         if data in self._standby_copies:
             self._standby_copies.remove(data)
-        if self._local_copy is not None and self._local_copy.source is data:
-            await self._local_copy.stop()
+        for copy in [item for item in self._local_copies if item.source is data]:
+            await copy.stop()
         for store, download in list(self._downloads.items()):
             if store.data is data:
                 del self._downloads[store]
@@ -109,6 +114,6 @@ class Relay:
             cause = f"chunk {index=} differs from its checksum"
             call_on_loop(self._loop, self._on_corruption, data, cause)
 
-        prepare_decoders(data.size)
+        prepare_decoders(data.size)  # On a new host, before inference competes for the cores.
         self._served_copies[data.update_id] = data
-        return ContentStore(data, base, self._cache, report_corruption)
+        return ContentStore(data, base, self.cache, report_corruption)

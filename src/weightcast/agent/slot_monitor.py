@@ -38,16 +38,21 @@ _Causes = dict[VersionData, str]
 
 
 class SlotMonitor:
-    """`on_corruption(data, cause)` may also get a version that has just been removed."""
+    """`on_corruption(data, cause)` may also get a version that has just been removed.
+
+    The models of one agent divide the CPU shares.
+    """
 
     def __init__(
         self,
         on_corruption: Callable[[VersionData, str], object],
         wait_for_budget: Callable[[], None],
+        get_model_count: Callable[[], int] = lambda: 1,
     ) -> None:
         self.is_recheck_due = asyncio.Event()
         self._wait_for_budget = wait_for_budget
         self._on_corruption = on_corruption
+        self._get_model_count = get_model_count
         self._versions: dict[VersionData, CommittedFiles] = {}
         self._process_ids: set[int] = set()
         self._watcher = WriteWatcher[VersionData]()
@@ -84,7 +89,8 @@ class SlotMonitor:
 
         costs = deque([0.0], maxlen=2)  # The lower counts: a garbage collection can inflate one.
         while True:
-            await asyncio.sleep(max(interval_seconds, min(costs) / MAX_CHECK_CPU_SHARE))
+            share = MAX_CHECK_CPU_SHARE / self._get_model_count()
+            await asyncio.sleep(max(interval_seconds, min(costs) / share))
             try:
                 causes, cpu_seconds = await asyncio.to_thread(run_check)
                 costs.append(cpu_seconds)
@@ -100,7 +106,8 @@ class SlotMonitor:
         cpu_seconds = 0.0
         for pass_index in itertools.cycle(range(DIGEST_PASS_COUNT)):
             digest_chunks = slice(pass_index, None, DIGEST_PASS_COUNT)
-            interval_seconds = max(MIN_RECHECK_INTERVAL_SECONDS, cpu_seconds / RECHECK_CPU_SHARE)
+            share = RECHECK_CPU_SHARE / self._get_model_count()
+            interval_seconds = max(MIN_RECHECK_INTERVAL_SECONDS, cpu_seconds / share)
             await wait_for_event(self.is_recheck_due, interval_seconds)
             self.is_recheck_due.clear()
             cpu_seconds = 0.0

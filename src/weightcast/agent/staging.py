@@ -3,8 +3,9 @@
 from collections import OrderedDict
 from collections.abc import Callable
 
-from weightcast.archive.messages import UploadAbandoned, UploadStaged, WatchUploads
+from weightcast.archive.messages import UploadAbandoned, UploadConfirmed, UploadStaged, WatchUploads
 from weightcast.format.manifest import Manifest, validate_manifest
+from weightcast.format.version_data import VersionData
 from weightcast.transport.connection import Connection
 from weightcast.transport.persistent import OriginConnections
 
@@ -21,6 +22,7 @@ class StagedUploads:
         self._on_change = on_change
         self._manifests: OrderedDict[str, Manifest] = OrderedDict()
         self._announcing_origins: set[str] = set()
+        self._asking_origins: list[Connection] = []  # They await a confirmation of `expected`.
         origins.router.add(UploadStaged, self._handle_staged)
         origins.router.add(UploadAbandoned, self._handle_abandoned)
         for origin in origins:
@@ -43,6 +45,13 @@ class StagedUploads:
             self.expected = None
             self._on_change()
 
+    def confirm_upload(self, data: VersionData) -> None:
+        """Call it once the publisher's own payloads have given content that matches every row."""
+        if self._asking_origins and self.is_expected(data.update_id):
+            message = UploadConfirmed(data.update_id, data.table.compute_digests(data.partition))
+            while self._asking_origins:
+                self._asking_origins.pop().send(message)
+
     def _is_stale(self, announced_head_version: int) -> bool:
         return announced_head_version < self._head_version - 1  # Its origin may lag by one commit.
 
@@ -55,10 +64,13 @@ class StagedUploads:
             if len(self._manifests) > REMEMBERED_MANIFEST_COUNT:
                 self._manifests.popitem(last=False)
             self._announcing_origins.clear()
+            self._asking_origins.clear()
             self._announced_head_version = 0
             self._on_change()
         if self.is_expected(manifest.update_id):
             self._announcing_origins.add(connection.peer)
+            if notice.needs_confirmation:
+                self._asking_origins.append(connection)
             self._announced_head_version = max(self._announced_head_version, notice.head_version)
 
     def _handle_abandoned(self, connection: Connection, notice: UploadAbandoned) -> None:

@@ -3,18 +3,25 @@
 import asyncio
 import logging
 import time
+from functools import partial
 from typing import NamedTuple
 
+from weightcast.agent.fill_progress import FillProgress
+from weightcast.agent.history import History
 from weightcast.agent.host import Host
 from weightcast.agent.relay import Relay
 from weightcast.agent.reload_throttle import ReloadThrottle
-from weightcast.agent.retention import RetentionController
+from weightcast.agent.slot_cache import SlotCache
 from weightcast.agent.staging import StagedUploads
 from weightcast.archive.reader import ArchiveReader
 from weightcast.broadcast.node import Download
 from weightcast.broadcast.pacer import ProgressReporter
 from weightcast.broadcast.state.chain_source import ReceiverLag
-from weightcast.broadcast.state.pacing import MAX_UPDATE_SECONDS, compute_deadline
+from weightcast.broadcast.state.pacing import (
+    MAX_UPDATE_SECONDS,
+    compute_deadline,
+    compute_report_delay,
+)
 from weightcast.errors import (
     ChecksumMismatchError,
     InsufficientSpaceError,
@@ -29,6 +36,8 @@ from weightcast.log.client import LogClient
 from weightcast.log.entry import LogEntry, get_version
 from weightcast.system.randomness import private_random
 from weightcast.system.runtime import wait_for_event
+from weightcast.timeline.host_recorder import HostRecorder
+from weightcast.timeline.messages import Cause
 from weightcast.transport.metrics import DurationHistogram
 from weightcast.transport.persistent import OriginConnections
 
@@ -59,10 +68,11 @@ class Updater:
     """Works on one version at a time, and skips to the newest, or to its replica's target."""
 
     def __init__(self, origins: OriginConnections, relay: Relay, host: Host) -> None:
-        self.retention = RetentionController(host, self._reload_version)
+        self.slot_cache = SlotCache(host, self._fill_slot)
+        self.fill_progress = FillProgress()
+        self.history = History(origins, relay, host, self._is_updating)
         self.activation_durations = DurationHistogram()
-        # Of the latest reload. It outlasts the attempt, so that a heartbeat reports the end offset.
-        self.reloaded_bytes = 0
+        self.recorder = HostRecorder(host.get_state)
         self._relay = relay
         self._node = relay.node
         self._host = host
@@ -78,12 +88,12 @@ class Updater:
         self._downloaded_version = 0  # The last that was started.
         self._next: _NextDownload | None = None  # Started while the previous one is in progress.
         self._update_error = ""
-        self._reload_throttle = ReloadThrottle(
-            lambda: self._is_behind() and not (self._update_error or self._is_deferred())
-        )
+        self._reload_throttle = ReloadThrottle(self._is_updating)
         host.add_change_callback(self._changed.set)
+        host.add_change_callback(self.recorder.observe_engines)
 
     def set_head(self, entry: LogEntry) -> None:
+        self.recorder.record_notice(entry)
         if entry != self._head:
             self._reload_throttle.record_commit()
         self._recent_entries.pop(entry.update_id, None)  # A rollback makes it the newest again.
@@ -113,6 +123,7 @@ class Updater:
                 except (WeightcastError, OSError) as error:
                     if str(error) != self._update_error:
                         logger.error("cannot update, retrying: error=%r", str(error))
+                    self.recorder.set_wait(Cause.RETRY)
                     self._update_error = str(error)
                     self._host.set_update_error(self._update_error)
                     await asyncio.sleep(RETRY_SECONDS * private_random.uniform(0.5, 1.0))
@@ -146,11 +157,12 @@ class Updater:
 
     async def _run_next_step(self) -> None:
         self._changed.clear()
+        self.recorder.set_wait(Cause.SLOT)
         head, staged = self._head, self._staged.expected
         if (started := self._next) is not None:
             self._next = None
             await self._download_version(*started)
-        elif self._is_deferred():
+        elif self._is_waiting_for_slot():
             await wait_for_event(self._changed, POLL_SECONDS)
         elif head is not None and head.version > self._host.current_version:
             if self._host.get_data(head.version) is None:
@@ -212,10 +224,17 @@ class Updater:
     def _start_download(self, data: VersionData) -> Download:
         newest_version = max(self._host.get_versions(), default=0)
         is_new_host = not newest_version and self._staged.get_manifest(data.update_id) is None
-        lag = ReceiverLag(get_version(self._head) - newest_version, is_new_host)
+        lag = ReceiverLag(
+            get_version(self._head) - newest_version, is_new_host, bool(newest_version)
+        )
         download = self._relay.start_download(data, self._select_base(data.manifest), lag)
-        download.on_end = self._changed.set
+        download.on_end = partial(self._handle_download_end, data, download)
         return download
+
+    def _handle_download_end(self, data: VersionData, download: Download) -> None:
+        self._changed.set()
+        if download.verified_share == 1 and download.has_original_payloads:
+            self._staged.confirm_upload(data)
 
     async def _acquire_staging_slot(self, manifest: Manifest) -> VersionData | None:
         """Staging takes only a free slot, so an upload that never commits aborts nothing."""
@@ -228,17 +247,20 @@ class Updater:
     async def _acquire_committed_slot(self, entry: LogEntry) -> VersionData:
         entry.check_partition(self._host.partition)
         manifest = self._staged.get_manifest(entry.update_id)
+        self.recorder.set_wait(Cause.ORIGINS)
         manifest = manifest or await self._archive.read_manifest(entry.update_id)
+        self.recorder.set_wait(Cause.SLOT)
         self._host.check_total_space(manifest)
         while True:
-            await self.retention.free_slot()
+            await self.slot_cache.free_slot()
             if (data := await self._host.acquire_slot(manifest)) is not None:
                 return data
             await asyncio.sleep(POLL_SECONDS)  # A reload took the slot first.
 
     async def _restore_version(self, entry: LogEntry, data: VersionData) -> None:
-        """Activate a rollback. It is downloaded only if no slot has its content."""
+        """Activate a rollback. It is downloaded only if the host cannot rebuild it."""
         host = self._host
+        self.recorder.set_wait(Cause.VERIFICATION)
 
         def report_copying() -> float:
             """Called several times a second during a local copy. Returns its deadline."""
@@ -246,16 +268,13 @@ class Updater:
             return self._compute_deadline()
 
         try:
-            if host.find_upload(entry.update_id) or host.may_have_content(data):
+            if self.history.find_route(entry.update_id) or host.may_have_content(data):
                 data.table = await self._archive.read_table(data.manifest, entry.digests)
-                source = host.find_upload(entry.update_id)
-                if await self._relay.fill_locally(data, source, report_copying):
+                if await self.history.rebuild_upload(data, report_copying):
                     if host.get_data(entry.version) is None:  # A reload may have finished first.
                         host.commit(data, entry)
                         self._relay.serve_version(data)
                         self._activate(entry)
-                    return
-                if source is not None:  # The next attempt may get its slot.
                     return
                 data.table = ChunkTable(data.manifest)
             if self._node.has_version(entry.update_id):  # Another copy was just added or evicted.
@@ -308,6 +327,7 @@ class Updater:
             self._changed.clear()
             now_seconds = time.monotonic()
             entry = entry or self._recent_entries.get(update_id)
+            self.recorder.observe_download(download)
             download.raise_if_failed()
             if entry is not None and download.ended.is_set():
                 return entry
@@ -350,8 +370,9 @@ class Updater:
             if download.progress_seconds != reported_seconds:
                 reported_seconds = download.progress_seconds
                 self._host.record_update_progress()
-            report_progress(download.verified_share, self._compute_deadline())
-            await wait_for_event(self._changed, POLL_SECONDS)
+            report_progress(download.verified_share, deadline_seconds := self._compute_deadline())
+            delay_seconds = compute_report_delay(deadline_seconds - now_seconds, POLL_SECONDS)
+            await wait_for_event(self._changed, delay_seconds)
 
     def _compute_deadline(self) -> float:
         return compute_deadline(time.monotonic(), self._host.current_version, self._commit_times)
@@ -359,12 +380,16 @@ class Updater:
     def _is_behind(self) -> bool:
         return self._head is not None and self._head.version > self._host.current_version
 
-    def _is_deferred(self) -> bool:
+    def _is_updating(self) -> bool:
+        return self._is_behind() and not (self._update_error or self._is_waiting_for_slot())
+
+    def _is_waiting_for_slot(self) -> bool:
         needs_slot = self._is_behind() and self._host.get_data(get_version(self._head)) is None
-        return needs_slot and self.retention.should_defer_update()
+        return needs_slot and self.slot_cache.should_download_wait()
 
     def _activate(self, entry: LogEntry) -> None:
         self._host.activate(entry.version)
+        self.recorder.record_activation(entry.version)
         if (commit_seconds := self._commit_times.get(entry.version)) is not None:
             self.activation_durations.add_duration(time.monotonic() - commit_seconds)
         self._is_outpaced = entry is not self._head
@@ -373,41 +398,52 @@ class Updater:
         self._abandoned_download_count = 0
         logger.info("activated version=%d", entry.version)
         if (data := self._host.get_data(entry.version)) is not None:
+            self.history.add_activation(entry, data)
             self._prepare_slots(data.manifest)
 
     def _prepare_slots(self, manifest: Manifest) -> None:
         self._background_tasks.create_task(self._host.prepare_free_slots(manifest))
 
-    async def _reload_version(self, version: int) -> None:
-        entry = await self._log.read_entry(version, timeout_seconds=ORIGIN_TIMEOUT_SECONDS)
-        entry.check_partition(self._host.partition)
-        manifest = await self._archive.read_manifest(entry.update_id)
-        is_needed = self._host.get_data(version) is None and version < self._host.current_version
-        if is_needed and (data := await self._host.acquire_slot(manifest)) is not None:
-            await self._read_from_archive(entry, data)
-
-    async def _read_from_archive(self, entry: LogEntry, data: VersionData) -> None:
-        self.reloaded_bytes = 0
+    async def _fill_slot(self, version: int) -> None:
+        """Make an old version resident, from the history if possible. That needs no origin."""
+        host, stored = self._host, await self.history.wait_for_version(version)
+        if stored is not None:
+            entry, manifest = stored.entry, stored.manifest
+        else:
+            entry = await self._log.read_entry(version, timeout_seconds=ORIGIN_TIMEOUT_SECONDS)
+            entry.check_partition(host.partition)
+            manifest = await self._archive.read_manifest(entry.update_id)
+        is_needed = host.get_data(version) is None and version < host.current_version
+        if not is_needed or (data := await host.acquire_slot(manifest)) is None:
+            return
         try:
-            deadline_seconds = time.monotonic() + MAX_UPDATE_SECONDS
-            (throttle := self._reload_throttle).start_reload(data.manifest.chunk_size)
-            with self._node.pacer.track_update(data.size) as report_progress:
-
-                def handle_progress(done_bytes: int, total_bytes: int) -> None:
-                    self.reloaded_bytes = done_bytes
-                    done_share = done_bytes / max(total_bytes, 1)
-                    report_progress(done_share, deadline_seconds + throttle.paused_seconds)
-
-                await self._archive.read_version(
-                    entry, data, handle_progress, select_batch=throttle.select_batch
-                )
-            if self._host.get_data(entry.version) is not None:
+            is_rebuilt = False
+            if stored is not None:
+                with self.fill_progress.track_rebuild():
+                    is_rebuilt = await self.history.rebuild_version(stored, data)
+            if not is_rebuilt:
+                with self.fill_progress.track_read(version):
+                    await self._read_from_archive(entry, data)
+            if host.get_data(version) is not None:
                 return
-            if self._node.has_version(entry.update_id) and not self._host.find_upload(
-                entry.update_id
-            ):
-                raise NotReadyError(f"version={entry.version} is still being staged")
-            self._host.commit(data, entry)
+            if self._node.has_version(entry.update_id) and not host.find_upload(entry.update_id):
+                raise NotReadyError(f"{version=} is still being staged")
+            host.commit(data, entry)
             self._relay.serve_version(data)
         finally:
-            await self._host.discard_download(data)
+            await host.discard_download(data)
+
+    async def _read_from_archive(self, entry: LogEntry, data: VersionData) -> None:
+        logger.info("reloading from the archive: version=%d", entry.version)
+        deadline_seconds = time.monotonic() + MAX_UPDATE_SECONDS
+        (throttle := self._reload_throttle).start_reload(data.manifest.chunk_size)
+        with self._node.pacer.track_update(data.size) as report_progress:
+
+            def handle_progress(done_bytes: int, total_bytes: int) -> None:
+                self.fill_progress.record_offset(done_bytes)
+                done_share = done_bytes / max(total_bytes, 1)
+                report_progress(done_share, deadline_seconds + throttle.paused_seconds)
+
+            await self._archive.read_version(
+                entry, data, handle_progress, select_batch=throttle.select_batch
+            )

@@ -7,6 +7,7 @@ from weightcast.engines.interface import PromptDetails, TopLogprobs
 
 REQUEST_BYTES = 32 * KIB  # With its connection.
 SAMPLE_BYTES = 4 * KIB
+ROUTED_EXPERT_COPY_COUNT = 5  # The bytes, and their base64 as bytes, a string and JSON.
 LISTED_TOKEN_BYTES = 44  # An `int` and its index in a list.
 
 

@@ -8,11 +8,12 @@ from typing import Annotated, Any, Self
 import msgspec
 
 from weightcast.api.token_format import TokenFields, decode_token
-from weightcast.config import MIB
+from weightcast.config import DEFAULT_MODEL, MIB
 from weightcast.engines.chat import join_content
 from weightcast.engines.fields import CHAT_TEMPLATE_FIELDS, list_effective_fields, refuse_fields
 from weightcast.engines.interface import GenerationRequest
-from weightcast.errors import InvalidRequestError
+from weightcast.errors import ConfigurationError, InvalidRequestError
+from weightcast.log.registry import check_tag_name
 
 MAX_BODY_BYTES = 16 * MIB
 MAX_TOKEN_COUNT = 1 << 20  # The token IDs of a resumed request then fit in MAX_BODY_BYTES.
@@ -26,13 +27,14 @@ MAX_NODE_COUNT = 1 << 19
 MAX_GROUP_NODE_COUNT = 1 << 21
 DEFAULT_COMPLETION_MAX_TOKENS = 16
 DEFAULT_CHAT_MAX_TOKENS = 256
-DEFAULT_MODEL_NAME = "weightcast"
 MIN_VERSION_TIMEOUT_SECONDS = 60.0
 RANDOM_SEED_BITS = 31  # Exact in every JSON parser, and a valid seed on every external server.
 
 TokenId = Annotated[int, msgspec.Meta(ge=0, lt=1 << 32)]
 _TokenCount = Annotated[int, msgspec.Meta(ge=1, le=MAX_TOKEN_COUNT)]
 _Version = Annotated[int, msgspec.Meta(ge=1, le=(1 << 63) - 1)]
+_ModelName = Annotated[str, msgspec.Meta(max_length=MAX_MODEL_NAME_LENGTH)]
+_VERSION_FIELDS = ("weight_version", "min_weight_version")
 _JSON_STRING_PATTERN = re.compile(rb'"[^"\\]*+(?:\\.[^"\\]*+)*+"?', re.DOTALL)
 _canonical_encoder = msgspec.msgpack.Encoder(order="sorted")
 
@@ -48,16 +50,33 @@ class VersionConstraint(msgspec.Struct, frozen=True):
 
     weight_version: _Version | None = None
     min_weight_version: Annotated[int, msgspec.Meta(ge=0)] | None = None
+    # By field: the tag that the body has in place of a number. A gateway replaces it with one.
+    tag_names: dict[str, str] = {}
 
     @classmethod
     def from_body(cls, body: dict[str, Any]) -> Self:
+        tag_names = {name: body[name] for name in _VERSION_FIELDS if type(body.get(name)) is str}
+        for field, tag_name in tag_names.items():
+            try:
+                check_tag_name(tag_name)
+            except ConfigurationError as error:
+                raise InvalidRequestError(f"{field} is not an integer, and {error}") from error
         try:
-            constraint = msgspec.convert(body, cls)
+            fields = body | dict.fromkeys(tag_names) | {"tag_names": tag_names}
+            constraint = msgspec.convert(fields, cls)
         except msgspec.ValidationError as error:
             raise InvalidRequestError(f"invalid request: {error}") from error
         if constraint.weight_version:
             constraint.check_pinned_version(constraint.weight_version, "weight_version")
         return constraint
+
+    @property
+    def is_evaluation(self) -> bool:
+        return self.weight_version is not None or "weight_version" in self.tag_names
+
+    def replace_tags(self, versions: dict[str, int]) -> Self:
+        """`versions` has the number for each field of `tag_names`."""
+        return self.from_body(msgspec.structs.asdict(self) | versions)
 
     def describe_conflict(self, version: int) -> str:
         """Return the field that excludes `version`, or an empty string."""
@@ -72,6 +91,11 @@ class VersionConstraint(msgspec.Struct, frozen=True):
             raise InvalidRequestError(f"{source} pins version {version}, which {conflict} excludes")
 
 
+class SessionRequest(VersionConstraint, frozen=True):
+    # The default, and the maximum, is the cluster's `max_pin_seconds`.
+    lifetime_seconds: Annotated[float, msgspec.Meta(gt=0)] | None = None
+
+
 class CompletionRequest(msgspec.Struct, frozen=True, kw_only=True):
     """A validated request, or one of its samples."""
 
@@ -79,7 +103,6 @@ class CompletionRequest(msgspec.Struct, frozen=True, kw_only=True):
     max_tokens: int  # Includes the tokens in `resume`.
     seed: int = 0
     parameters: dict[str, Any] = {}  # Every field that only the engine interprets.
-    model: str = DEFAULT_MODEL_NAME
     resumes: dict[int, Resume] = {}  # By the index of each choice that continues.
     is_streamed: bool = False
     includes_usage_event: bool = False
@@ -89,10 +112,22 @@ class CompletionRequest(msgspec.Struct, frozen=True, kw_only=True):
     group_id: str = ""  # Empty for a single sample.
     needs_prompt_details: bool = False
     constraint: VersionConstraint = VersionConstraint()
+    requested_model: str = ""  # The body's `model`, if any.
+    model: str = DEFAULT_MODEL  # The one that serves it. A server resolves `requested_model`.
 
     @property
     def resume(self) -> Resume | None:
         return self.resumes.get(self.sample_index)
+
+    @property
+    def has_substitute_model(self) -> bool:
+        """That is permitted only while the cluster has no named model."""
+        return self.requested_model not in ("", self.model)
+
+    @property
+    def has_unresolved_tags(self) -> bool:
+        """A resume token decides the version, also if the tag has moved since."""
+        return bool(self.constraint.tag_names) and not self.resumes
 
     @property
     def is_chat(self) -> bool:
@@ -124,7 +159,8 @@ class CompletionRequest(msgspec.Struct, frozen=True, kw_only=True):
 
     def encode_inputs(self) -> bytes:
         """Return a self-delimiting encoding of the fields that determine the output."""
-        return _canonical_encoder.encode((self.prompt, self.seed, self.parameters))
+        models = () if self.model == DEFAULT_MODEL else (self.model,)
+        return _canonical_encoder.encode((self.prompt, self.seed, self.parameters, *models))
 
 
 class _ContentPart(msgspec.Struct):
@@ -146,7 +182,7 @@ class _Body(msgspec.Struct):
     max_tokens: _TokenCount | None = None
     max_completion_tokens: _TokenCount | None = None
     seed: int | None = None
-    model: Annotated[str, msgspec.Meta(max_length=MAX_MODEL_NAME_LENGTH)] | None = None
+    model: _ModelName | None = None
     n: Annotated[int, msgspec.Meta(ge=1, le=MAX_SAMPLE_COUNT)] | None = None
     return_token_ids: bool | None = None
     stream: bool | None = None
@@ -156,7 +192,7 @@ class _Body(msgspec.Struct):
 
 # An engine with a chat template reads `messages` from the parameters, which resume tokens bind.
 _NON_ENGINE_FIELDS = frozenset(_Body.__struct_fields__) - {"messages", "return_token_ids"}
-_NON_ENGINE_FIELDS |= set(VersionConstraint.__struct_fields__)
+_NON_ENGINE_FIELDS |= set(_VERSION_FIELDS)
 _NESTED_FIELDS = {
     "resume": Resume.__struct_fields__,
     "stream_options": _StreamOptions.__struct_fields__,
@@ -195,7 +231,9 @@ def parse_completion_request(
     try:
         fields = msgspec.convert(body, _Body)
     except msgspec.ValidationError as error:
-        raise InvalidRequestError(f"invalid request: {error}") from error
+        hint = "; to score a prompt, send max_tokens=1 with prompt_logprobs=0"
+        message = f"invalid request: {error}" + hint * (body.get("max_tokens") == 0)
+        raise InvalidRequestError(message) from error
     if is_chat is None:
         is_chat = fields.messages is not None
     sample_count = fields.n or 1
@@ -225,7 +263,6 @@ def parse_completion_request(
             for name, value in body.items()
             if name not in _NON_ENGINE_FIELDS and value is not None
         },
-        model=fields.model or DEFAULT_MODEL_NAME,
         resumes=resumes,
         is_streamed=bool(fields.stream),
         includes_usage_event=bool(fields.stream_options and fields.stream_options.include_usage),
@@ -234,6 +271,7 @@ def parse_completion_request(
         group_id=secrets.token_hex(12) if sample_count > 1 else "",
         needs_prompt_details=fields.return_token_ids or body.get("prompt_logprobs") is not None,
         constraint=VersionConstraint.from_body(body),
+        requested_model=fields.model or "",
     )
     _check_encodable(request)
     return request
@@ -242,7 +280,7 @@ def parse_completion_request(
 def parse_tokenize_request(body: dict[str, Any]) -> CompletionRequest:
     """Return a request for no tokens, with the details of its prompt."""
     applied_names = {"add_special_tokens", "messages", "model", "prompt", *CHAT_TEMPLATE_FIELDS}
-    applied_names.update(VersionConstraint.__struct_fields__)
+    applied_names.update(_VERSION_FIELDS)
     names = [
         name for name in set(list_effective_fields(body)) - applied_names if body[name] is not False
     ]
@@ -252,10 +290,18 @@ def parse_tokenize_request(body: dict[str, Any]) -> CompletionRequest:
     return msgspec.structs.replace(request, max_tokens=0, needs_prompt_details=True)
 
 
-def parse_session_request(body: dict[str, Any]) -> VersionConstraint:
-    unapplied_names = body.keys() - {"model", *VersionConstraint.__struct_fields__}
+def parse_session_request(body: dict[str, Any]) -> SessionRequest:
+    unapplied_names = body.keys() - {"model", "lifetime_seconds", *_VERSION_FIELDS}
     refuse_fields(sorted(n for n in unapplied_names if body[n] is not None), "POST /v1/sessions")
-    return VersionConstraint.from_body(body)
+    return SessionRequest.from_body(body)
+
+
+def parse_requested_model(body: dict[str, Any]) -> str:
+    """Return the `model` of a session's request, or an empty string."""
+    try:
+        return str(msgspec.convert(body.get("model"), _ModelName | None) or "")
+    except msgspec.ValidationError as error:
+        raise InvalidRequestError(f"invalid request: {error} - at `$.model`") from error
 
 
 def _index_resumes(resume: Resume | list[Resume] | None, sample_count: int) -> dict[int, Resume]:

@@ -1,18 +1,25 @@
 """Response bodies and streamed events in the OpenAI format, with the version fields added."""
 
+import base64
 import secrets
-from collections.abc import Iterable, Sequence
+import textwrap
+from collections.abc import Collection, Iterable, Sequence
 from itertools import repeat
 
 from weightcast.api.resume_token import ResumeTokenSigner
 from weightcast.api.stream_assembly import JsonObject as JsonObject
 from weightcast.api.stream_assembly import assemble_stream as assemble_stream
 from weightcast.api.trajectory import TokenBatch, Trajectory
+from weightcast.config import DEFAULT_MODEL
 from weightcast.engines.interface import PromptDetails, TopLogprobs
 from weightcast.engines.tool_calls import ToolCall
-from weightcast.errors import ErrorCode, GenerationError, InvalidRequestError, RequestRefusedError
-
-WEIGHT_MODEL = "default"
+from weightcast.errors import (
+    ErrorCode,
+    GenerationError,
+    InvalidRequestError,
+    ModelNotFoundError,
+    RequestRefusedError,
+)
 
 # How long a client should wait after each refusal. OpenAI clients retry twice, which then outlasts
 # a drain and a reload.
@@ -25,9 +32,11 @@ RETRY_AFTER_SECONDS: dict[str, int] = {
 }
 ABORT_CODES = (
     ErrorCode.GATEWAY_LOST,
+    ErrorCode.GENERATION_FAILED,
     ErrorCode.INTERNAL_ERROR,
     "not_resumable",
     ErrorCode.PIN_TIMEOUT,
+    ErrorCode.SERVER_LOST,
     ErrorCode.SESSION_EXPIRED,
     ErrorCode.VERSION_EVICTED,
     ErrorCode.VERSION_REVOKED,
@@ -38,6 +47,7 @@ _CLIENT_ERROR_STATUSES = {
     "invalid_api_key": 401,
     ErrorCode.INVALID_REQUEST: 400,
     "invalid_resume_token": 400,
+    ErrorCode.MODEL_NOT_FOUND: 404,
     "not_found": 404,
     "request_timeout": 408,
     "request_too_large": 413,
@@ -50,6 +60,18 @@ def create_refusal(message: str, cause_code: str) -> RequestRefusedError:
     """Return the error for a request that was never admitted. It has no code of an abort."""
     is_abort = cause_code in ABORT_CODES
     return RequestRefusedError(message, ErrorCode.NOT_READY if is_abort else cause_code)
+
+
+def create_model_error(owner: str, name: str, models: Collection[str]) -> ModelNotFoundError:
+    names = textwrap.shorten(", ".join(sorted(models)), 300, placeholder=" ...")
+    return ModelNotFoundError(f"{owner} has no model {name!r:.300}; its models are {names}")
+
+
+def create_outdated_name_error(name: str) -> RequestRefusedError:
+    return RequestRefusedError(
+        f"model={name!r} no longer stands for the default model, because the cluster has just got "
+        "another one; repeat the request"
+    )
 
 
 def get_error_status(error: GenerationError) -> int:
@@ -70,8 +92,8 @@ def format_message(error: GenerationError) -> str:
     return str(error).encode(errors="backslashreplace").decode()
 
 
-def format_fingerprint(version: int, digest: str) -> str:
-    return f"{WEIGHT_MODEL}:{version}:{digest}"
+def format_fingerprint(version: int, digest: str, model: str = DEFAULT_MODEL) -> str:
+    return f"{model}:{version}:{digest}"
 
 
 def format_token(token_id: int) -> str:
@@ -96,14 +118,19 @@ def format_tokenization(trajectory: Trajectory) -> JsonObject:
 
 
 def _format_provenance(trajectory: Trajectory, worker_id: str) -> JsonObject:
-    pin = trajectory.get_pin()
-    return {
-        "system_fingerprint": format_fingerprint(pin.version, pin.digest),
-        "weight_model": WEIGHT_MODEL,
-        "weight_version": pin.version,
-        "weight_digest": pin.digest,
+    pin, model = trajectory.get_pin(), trajectory.request.model
+    fields: JsonObject = {
+        "system_fingerprint": format_fingerprint(pin.model_version, pin.model_digest, model),
+        "weight_model": model,
+        "weight_version": pin.model_version,
+        "weight_digest": pin.model_digest,
         "worker_id": worker_id,
     }
+    if pin.adapter is not None:
+        fields["base_weight_model"] = pin.base_model
+        fields["base_weight_version"] = pin.version
+        fields["base_weight_digest"] = pin.digest
+    return fields
 
 
 def _format_prompt(details: PromptDetails) -> JsonObject:
@@ -172,6 +199,8 @@ class ResponseFormatter:
             "finish_reason": batch.finish_reason,
             **(chat_fields if request.is_chat else {"text": batch.text}),
         }
+        if batch.routed_experts:
+            choice["routed_experts"] = base64.b64encode(batch.routed_experts).decode()
         if request.sample_count > 1:
             choice |= {"seed": request.seed, "worker_id": batch.worker_id, **position}
         body = {

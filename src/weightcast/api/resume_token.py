@@ -24,6 +24,7 @@ from weightcast.api.token_format import (
 )
 from weightcast.api.trajectory import TokenBatch, Trajectory, TrajectoryPin
 from weightcast.config import ClusterConfig
+from weightcast.errors import RequestRefusedError
 from weightcast.sessions.origin_clocks import compute_clock_id
 from weightcast.system.runtime import get_boot_seconds, read_boot_id
 
@@ -86,13 +87,13 @@ class ResumeTokenSigner:
         fields = TokenFields(
             FORMAT_VERSION,
             batch.finish_reason not in (None, "length"),
-            pin.version,
+            pin.model_version,
             token_count,
             pin.engine_fingerprint,
             pin.age_seconds,
             _hash_boot_id(),
             now_seconds,
-            bytes.fromhex(pin.digest),
+            bytes.fromhex(pin.model_digest),
             trajectory.request.seed,
             trajectory.request.created_unix_seconds,
             token_count == trajectory.request.max_tokens,
@@ -104,7 +105,10 @@ class ResumeTokenSigner:
 
 
 def verify_resume_token(key: bytes, request: CompletionRequest) -> TrajectoryPin | None:
-    """Return the pin that `request.resume` continues, or None if the request is new."""
+    """Return the pin that `request.resume` continues, or None if the request is new.
+
+    An adapter's token has the adapter's version, whose log entry names the base.
+    """
     if request.resume is None:
         return None
     fields, payload, signature = decode_token(request.resume.resume_token)
@@ -114,11 +118,17 @@ def verify_resume_token(key: bytes, request: CompletionRequest) -> TrajectoryPin
             f"but resume.token_ids has {len(request.resume.token_ids)}"
         )
     salt = _hash_key_order(request) if fields.format_version >= _MIN_SALTED_FORMAT_VERSION else b""
-    expected_signature = _OutputHash(key, request, salt).compute_signature(payload)
-    if not hmac.compare_digest(signature, expected_signature):
+
+    def is_signed_for(model: str) -> bool:
+        output_hash = _OutputHash(key, msgspec.structs.replace(request, model=model), salt)
+        return hmac.compare_digest(signature, output_hash.compute_signature(payload))
+
+    if not is_signed_for(request.model):
+        if request.has_substitute_model and is_signed_for(name := request.requested_model):
+            raise RequestRefusedError(f"this server has not heard of model {name!r} yet")
         raise create_token_error(
-            "was issued for another prompt, seed, sampling parameters, token_ids or cluster, "
-            "or for another key order in tools, tool_calls or chat_template_kwargs"
+            "was issued for another model, prompt, seed, sampling parameters, token_ids or "
+            "cluster, or for another key order in tools, tool_calls or chat_template_kwargs"
         )
     if fields.is_stopped:
         raise create_token_error("belongs to an output that has already stopped")

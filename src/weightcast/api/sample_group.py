@@ -6,6 +6,7 @@ from collections import deque
 from collections.abc import Awaitable, Callable
 
 from weightcast.api.memory_estimates import (
+    ROUTED_EXPERT_COPY_COUNT,
     estimate_formatted_bytes,
     estimate_formatted_prompt_bytes,
 )
@@ -40,7 +41,7 @@ class _Sample:
         byte_count = estimate_formatted_bytes(
             len(batch.token_ids), batch.text, batch.logprobs, batch.top_logprobs
         )
-        self.reserve_bytes(byte_count)
+        self.reserve_bytes(byte_count + ROUTED_EXPERT_COPY_COUNT * len(batch.routed_experts))
         return self._tool_calls.add_batch(batch) if self._tool_calls else batch
 
     def reserve_bytes(self, byte_count: int) -> None:

@@ -9,6 +9,7 @@ from collections import Counter
 from collections.abc import AsyncIterator, Awaitable, Callable, Collection, Mapping
 from contextlib import asynccontextmanager, suppress
 from functools import partial
+from typing import Protocol
 
 import msgspec
 from aiohttp import web
@@ -19,7 +20,6 @@ from weightcast.api.memory_budget import MemoryAccount, MemoryBudget
 from weightcast.api.memory_estimates import SAMPLE_BYTES
 from weightcast.api.request_body import read_json_body
 from weightcast.api.requests import (
-    DEFAULT_MODEL_NAME,
     CompletionRequest,
     check_nested_fields,
     parse_completion_request,
@@ -45,7 +45,7 @@ from weightcast.errors import (
     RequestAbortedError,
 )
 from weightcast.system.tasks import cancel_tasks
-from weightcast.transport.listener import SocketHandler, accept_connections
+from weightcast.transport.listener import SocketHandler, accept_connections, open_listener
 from weightcast.transport.metrics import (
     METRICS_CONTENT_TYPE,
     DurationHistogram,
@@ -59,8 +59,22 @@ SHUTDOWN_TIMEOUT_SECONDS = 2.0
 _RESPONSE_COPY_COUNT = 2  # The encoded bytes, and their copy in the transport.
 
 Handler = Callable[[web.Request], Awaitable[web.StreamResponse]]
-# Starts producing the trajectory and returns the function that cancels it.
-StartGeneration = Callable[[Trajectory, Mapping[str, str]], Awaitable[Callable[[], object]]]
+
+
+class ModelBackend(Protocol):
+    async def list_models(self) -> list[str]: ...
+
+    async def resolve_model(self, name: str, session_id: str | None) -> str:
+        """Return the model for `name`, which is empty if absent, or raise ModelNotFoundError."""
+
+    async def resolve_tags(self, request: CompletionRequest) -> CompletionRequest:
+        """Return `request` with a number in place of each tag."""
+
+    async def start_generation(
+        self, trajectory: Trajectory, headers: Mapping[str, str]
+    ) -> Callable[[], object]:
+        """Start on `trajectory.request.model`, and return the function that cancels it."""
+
 
 _encode_json = msgspec.json.Encoder().encode
 
@@ -107,12 +121,12 @@ def create_metrics_response(prefix: str, metrics: list[Metric]) -> web.Response:
 
 
 class ApiServer:
-    """Serves the completion routes through `start_generation`; its owner adds the others."""
+    """Serves the completion routes through `backend`; its owner adds the others."""
 
     def __init__(
         self,
         config: ClusterConfig,
-        start_generation: StartGeneration,
+        backend: ModelBackend,
         memory: MemoryBudget | None = None,
     ) -> None:
         # Every outcome starts at zero, because a rate needs a sample before the first increase.
@@ -123,7 +137,7 @@ class ApiServer:
         self._memory = memory or MemoryBudget()
         self._api_key = config.require_secret("api_key").encode(errors="surrogateescape")
         self._signing_key = derive_signing_key(config)
-        self._start_generation = start_generation
+        self._backend = backend
         self._active_groups: set[SampleGroup] = set()
         self._start_unix_seconds = int(time.time())
         self._application = web.Application()
@@ -132,7 +146,7 @@ class ApiServer:
         self.add_route("POST", "/tokenize", self._tokenize)
         self.add_route("POST", "/v1/tokenize", self._tokenize)
         self.add_route("GET", "/v1/models", self._list_models)
-        self.add_route("GET", "/v1/models/{name:.+}", self._list_models)
+        self.add_route("GET", "/v1/models/{name:.+}", self._get_model)
 
     @property
     def active_count(self) -> int:
@@ -170,7 +184,9 @@ class ApiServer:
     async def listen(self, address: str) -> AsyncIterator[socket.socket]:
         async with (
             self.open_handler() as handle_socket,
-            accept_connections(address, handle_socket) as listener,
+            accept_connections(
+                address, handle_socket, open_listener(address, self._config)
+            ) as listener,
         ):
             yield listener
 
@@ -191,10 +207,16 @@ class ApiServer:
         assert create_protocol is not None, "setup creates the server"
 
         async def attach_protocol(accepted_socket: socket.socket, peer: str) -> None:
-            with suppress(OSError, RuntimeError):  # The TLS handshake failed, or the peer has left.
+            protocol = create_protocol()
+            try:
                 await asyncio.get_running_loop().connect_accepted_socket(
-                    create_protocol, accepted_socket, ssl=tls_context
+                    lambda: protocol, accepted_socket, ssl=tls_context
                 )
+            except (OSError, RuntimeError):  # The TLS handshake failed, or the peer has left.
+                pass
+            except asyncio.CancelledError:
+                protocol.force_close()  # uvloop closes the transport without telling its protocol.
+                raise
 
         monitor_task = asyncio.create_task(self._stall_monitor.run(create_protocol))
         try:
@@ -224,15 +246,16 @@ class ApiServer:
             )
 
     async def _list_models(self, request: web.Request) -> web.Response:
-        """Any model name is accepted: a cluster serves one model."""
-        name = request.match_info.get("name")
-        model = {
-            "id": name or DEFAULT_MODEL_NAME,
-            "object": "model",
-            "created": self._start_unix_seconds,
-            "owned_by": "weightcast",
-        }
-        return create_json_response(model if name else {"object": "list", "data": [model]})
+        models = list(map(self._format_model, await self._backend.list_models()))
+        return create_json_response({"object": "list", "data": models})
+
+    async def _get_model(self, request: web.Request) -> web.Response:
+        model = await self._backend.resolve_model(request.match_info["name"], None)
+        return create_json_response(self._format_model(model))
+
+    def _format_model(self, model: str) -> dict[str, object]:
+        created = self._start_unix_seconds
+        return {"id": model, "object": "model", "created": created, "owned_by": "weightcast"}
 
     async def _complete(self, http_request: web.Request, is_chat: bool) -> web.StreamResponse:
         with self._memory.open_account() as account:
@@ -250,6 +273,11 @@ class ApiServer:
         self, http_request: web.Request, request: CompletionRequest, account: MemoryAccount
     ) -> web.StreamResponse:
         account.add_input_bytes(SAMPLE_BYTES * request.sample_count)
+        backend, headers = self._backend, http_request.headers
+        model = await backend.resolve_model(request.requested_model, headers.get(SESSION_HEADER))
+        request = msgspec.structs.replace(request, model=model)
+        if request.has_unresolved_tags:
+            request = await backend.resolve_tags(request)
         group = SampleGroup(request, self._signing_key)
         start_time, add_duration = time.monotonic(), self.first_token_durations.add_duration
         group.trajectories[0].on_first_token = lambda: add_duration(time.monotonic() - start_time)
@@ -261,8 +289,8 @@ class ApiServer:
         try:
             with preempt_read_timeout(http_request, partial(_prevent_repeat, http_request, group)):
                 await group.start(
-                    lambda trajectory: self._start_generation(trajectory, http_request.headers),
-                    lambda trajectory: self._start_generation(trajectory, {}),
+                    lambda trajectory: backend.start_generation(trajectory, headers),
+                    lambda trajectory: backend.start_generation(trajectory, {}),
                 )
                 response = await _create_response(group)
             self.outcome_counts[await _write_response(http_request, response, group, account)] += 1

@@ -9,7 +9,10 @@ JsonObject = dict[str, Any]
 
 
 # Equal in every event that has them. Release 0.1 returned no seed.
-_CONSTANT_FIELDS = ("seed", "system_fingerprint", "weight_model", "engine_parameters")
+_CONSTANT_FIELDS = (
+    *("seed", "system_fingerprint", "weight_model", "engine_parameters"),
+    *("base_weight_model", "base_weight_version", "base_weight_digest"),
+)
 
 
 class _ChoiceParts:
@@ -116,7 +119,7 @@ def _join_choice(parts: list[JsonObject]) -> JsonObject:
         "token_ids": [token_id for part in parts for token_id in part["token_ids"]],
         "logprobs": logprobs or None,
         "finish_reason": parts[-1].get("finish_reason"),
-        **_select_fields(parts[-1], "resume_token", "worker_id"),
+        **_select_fields(parts[-1], "resume_token", "worker_id", "routed_experts"),
     }
     if choice.pop("delta", None) is None:
         return choice | {"text": "".join(part["text"] for part in parts)}

@@ -30,6 +30,7 @@ from weightcast.errors import (
     RequestAbortedError,
     RequestRefusedError,
 )
+from weightcast.format.version_key import VersionReference
 from weightcast.system.runtime import get_boot_seconds
 
 
@@ -48,6 +49,18 @@ class TrajectoryPin(msgspec.Struct, frozen=True):
     prompt_digest: bytes = NO_PROMPT_DIGEST  # Of the token IDs of a chat on an external server.
     # From another machine's resume token: the time of creation on origins' clocks, by clock ID.
     origin_creation_seconds: dict[bytes, float] = {}
+    # With an adapter, `version` and `digest` are those of its base, which is `base_model`.
+    adapter: VersionReference | None = None
+    base_model: str = ""
+
+    @property
+    def model_version(self) -> int:
+        """The version of the request's model."""
+        return self.adapter.version if self.adapter else self.version
+
+    @property
+    def model_digest(self) -> str:
+        return self.adapter.digest if self.adapter else self.digest
 
     @property
     def age_seconds(self) -> float:
@@ -65,6 +78,7 @@ class TokenBatch(msgspec.Struct, frozen=True):
     worker_id: str = ""  # Of the last token.
     top_logprobs: Sequence[TopLogprobs] = ()
     tool_calls: Sequence[ToolCall] = ()
+    routed_experts: bytes = b""  # Only in the last batch.
 
 
 class _UnreadTokens(msgspec.Struct, gc=False):
@@ -121,7 +135,7 @@ class Trajectory:
             request.constraint.check_pinned_version(pin.version, "resume.resume_token")
         self.request = request
         self.pin = pin
-        self.is_evaluation = request.constraint.weight_version is not None  # Or its session is.
+        self.is_evaluation = request.constraint.is_evaluation  # Or its session is.
         self.needs_admission = False  # Its pin is from the log, and no worker has accepted it yet.
         self.engine_parameters: dict[str, Any] = {}
         self.worker_id = ""
@@ -134,6 +148,7 @@ class Trajectory:
         self.add_output_bytes: Callable[[int], None] = lambda byte_count: None
         self._rendered_prompt: _RenderedPrompt | None = None
         self._finish_reason: str | None = None
+        self._routed_experts = b""
         self._error: GenerationError | None = None
         self._read_index = len(self.token_ids)
         self._unread: deque[_UnreadTokens] = deque()
@@ -179,6 +194,7 @@ class Trajectory:
             needs_prompt_details=request.needs_prompt_details and self.prompt_details is None,
             is_evaluation=self.is_evaluation,
             needs_admission=self.needs_admission,
+            adapter=pin.adapter if pin else None,
         )
 
     def set_source(
@@ -202,7 +218,7 @@ class Trajectory:
                 f"but the request is pinned to version={pin.version} with digest={pin.digest}",
                 code=ErrorCode.VERSION_UNAVAILABLE,
             )
-        if conflict := self.request.constraint.describe_conflict(version):
+        if conflict := self.request.constraint.describe_conflict(pin.model_version):
             raise RequestRefusedError(f"the worker has {version=}, which {conflict} excludes")
         if pin.engine_fingerprint not in (b"", fingerprint):
             raise RequestRefusedError(
@@ -261,10 +277,14 @@ class Trajectory:
         if self._signal.is_incremental:
             self._signal.notify()
 
-    def finish(self, finish_reason: str, prompt_token_count: int) -> None:
+    def finish(
+        self, finish_reason: str, prompt_token_count: int, routed_experts: bytes = b""
+    ) -> None:
         if not self.is_done:
-            self.prompt_token_count = prompt_token_count
+            self.prompt_token_count, self._routed_experts = prompt_token_count, routed_experts
             self.is_done, self._finish_reason = True, finish_reason
+            if routed_experts:
+                self.add_output_bytes(len(routed_experts))
             self._signal.notify()
 
     def abort(self, code: str, message: str) -> None:
@@ -279,6 +299,7 @@ class Trajectory:
     def discard_output(self, error: GenerationError) -> None:
         """Drop the unread tokens, even of a finished output. The reader gets `error` instead."""
         self._unread.clear()
+        self._routed_experts = b""
         self.is_done, self._error = True, self._error or error
         self._signal.notify()
 
@@ -322,7 +343,10 @@ class Trajectory:
             if tokens.logprobs:
                 logprobs.extend(tokens.logprobs)
                 top_logprobs.extend(tokens.top_logprobs)
-        self.add_output_bytes(-byte_count)
+        routed_experts = b""
+        if not self._unread:
+            routed_experts, self._routed_experts = self._routed_experts, b""
+        self.add_output_bytes(-byte_count - len(routed_experts))
         return TokenBatch(
             start_index,
             self.token_ids[start_index : self._read_index].tolist(),
@@ -331,4 +355,5 @@ class Trajectory:
             None if self._unread else self._finish_reason,
             worker_id,
             top_logprobs,
+            routed_experts=routed_experts,
         )

@@ -7,6 +7,7 @@ import logging
 import threading
 from abc import ABC, abstractmethod
 from collections.abc import Callable, Iterator
+from concurrent.futures import Executor
 from dataclasses import dataclass, field
 from functools import cached_property
 from pathlib import Path
@@ -23,9 +24,9 @@ from weightcast.errors import (
 from weightcast.format.chunk_table import ChunkTable
 from weightcast.format.manifest import ChunkLayout
 from weightcast.store.interface import FileRange, PayloadHeader
+from weightcast.system.idle import create_executor
 from weightcast.system.runtime import get_boot_seconds
 from weightcast.system.tasks import call_on_loop
-from weightcast.system.threads import ThreadPool
 
 logger = logging.getLogger(__name__)
 
@@ -60,7 +61,9 @@ class PackCatalog(ABC):
         self.packs: dict[str, StoredPack] = {}
         self.storage_error = ""  # Why storing a version failed, until the next one is stored.
         self.is_space_error = True  # Whether lack of space caused `storage_error`.
-        self.executor = ThreadPool(thread_count, thread_name_prefix="archive")
+        self.executor = create_executor(thread_count, "archive")
+        # For a storage with a long latency: its threads read the next payloads of a chain.
+        self.prefetch_pool: Executor | None = None
         self.rebuild_permits = threading.Semaphore(max_rebuild_count)  # Never held while sending.
         # Each reader's last rebuilt chunk, with its index. The owner clears it periodically,
         # because an idle or uncollected reader would keep the chunk's temporary file.

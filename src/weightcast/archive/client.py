@@ -15,6 +15,7 @@ from weightcast.archive.messages import (
     ReadRange,
 )
 from weightcast.errors import (
+    ArchiveTakenOverError,
     AuthenticationError,
     ChecksumMismatchError,
     ConnectionFailedError,
@@ -106,6 +107,9 @@ class ArchiveClient:
                         return reply, origin.address
         finally:
             await cancel_tasks(calls)
+        takeovers = [error for error in errors.values() if isinstance(error, ArchiveTakenOverError)]
+        if len(takeovers) >= self._config.majority_count:
+            raise takeovers[0]
         if unavailable_count >= self._config.majority_count:
             raise VersionUnavailableError(_describe_errors(errors))
         if all(isinstance(error, AuthenticationError) for error in errors.values()):

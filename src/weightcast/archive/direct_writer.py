@@ -5,6 +5,7 @@ from concurrent.futures import Future
 
 from weightcast.format.manifest import MAX_CHUNK_SIZE
 from weightcast.system.direct_io import read_pages, set_direct_io, write_pages
+from weightcast.system.huge_pages import HUGE_PAGE_SIZE, allocate_huge_pages
 from weightcast.system.threads import ThreadPool
 
 THREAD_COUNT = 4
@@ -27,7 +28,7 @@ class DirectWriter:
 
     def start_write(self, payload: bytes | memoryview, offset: int) -> None:
         """`offset` is a page boundary, and `payload` must not change afterward."""
-        write = self._pool.submit(write_pages, self._descriptor, payload, offset)
+        write = self._pool.submit(self._write_payload, payload, offset)
         self._writes.append((write, len(payload)))
         self._payloads[offset] = memoryview(payload)
         self._unwritten_bytes += len(payload)
@@ -49,6 +50,12 @@ class DirectWriter:
         self._pool.shutdown(cancel_futures=True)
         self._writes.clear()
         self._payloads.clear()
+
+    def _write_payload(self, payload: bytes | memoryview, offset: int) -> None:
+        """On tmpfs, the write would allocate small pages while it holds the file's lock."""
+        start, end = (item + -item % HUGE_PAGE_SIZE for item in (offset, offset + len(payload)))
+        allocate_huge_pages(self._descriptor, start, end - start)
+        write_pages(self._descriptor, payload, offset)
 
     def _wait_for_writes(self, max_unwritten_bytes: int) -> None:
         while self._unwritten_bytes > max_unwritten_bytes:

@@ -11,7 +11,7 @@ from collections.abc import AsyncIterator
 from functools import partial
 from pathlib import Path
 
-from weightcast.archive.access import open_archive
+from weightcast.archive.access import open_archive, resolve_version
 from weightcast.archive.interface import VersionReader
 from weightcast.archive.reader import ProgressCallback
 from weightcast.config import ClusterConfig
@@ -19,6 +19,7 @@ from weightcast.errors import ConfigurationError, OperationTimeoutError, Version
 from weightcast.format.manifest import Manifest
 from weightcast.format.version_data import VersionData
 from weightcast.log.entry import LogEntry
+from weightcast.log.registry import LATEST_VERSION_NAME
 from weightcast.system.directories import sync_directory, sync_file
 from weightcast.system.mapped_file import MappedFile, close_files
 from weightcast.system.parallel import get_thread_pool
@@ -174,7 +175,7 @@ def _install_files(manifest: Manifest, staging_directory: Path, directory: Path)
 
 async def fetch_version(
     config: ClusterConfig,
-    version: int | None,
+    version: int | str | None,
     output_directory: Path,
     *,
     archive_url: str | None = None,
@@ -184,9 +185,7 @@ async def fetch_version(
     """Write `version`, or the latest if None. No file appears until all of them are verified."""
     _check_output_directory(output_directory, overwrite)
     async with open_archive(config, archive_url) as (log, reader):
-        entry = await (log.read_head() if version is None else log.read_entry(version))
-        if entry is None:
-            raise VersionUnavailableError("no version is published yet")
+        entry = await resolve_version(log, LATEST_VERSION_NAME if version is None else version)
         manifest = await read_entry_manifest(reader, entry)
         _check_destinations(output_directory, manifest)
         is_created = not output_directory.exists()

@@ -8,10 +8,12 @@ from typing import Self
 from msgspec import Struct, msgpack
 
 from weightcast.config import MIB
-from weightcast.format.chunk_table import UploadDigests
+from weightcast.format.chunk_table import ChunkTable, UploadDigests
 from weightcast.format.manifest import ChunkRange, Manifest
+from weightcast.log.messages import Ballot
 
 MAX_PAGE_BYTES = 8 * MIB  # Of a reply whose whole content could exceed a frame.
+MAX_TABLE_PAGE_BYTES = 24 * MIB  # The rows of 4 TiB. An origin reads the whole table for each page.
 
 
 class BeginUpload(Struct, frozen=True):
@@ -56,11 +58,37 @@ class HoldUpload(Struct, frozen=True):
     version: int
 
 
+class ConfirmStoredState(Struct, frozen=True):
+    """`sync` to one origin: raise NotReadyError unless its disk has this state or a later one."""
+
+    head_version: int
+    revoked_versions: list[int]
+    registry_ballot: Ballot
+
+
 class PrepareStorage(Struct, frozen=True):
     """`init` to each origin in order: raise unless a new cluster can use `archive_url`."""
 
     archive_url: str
     cluster_id: str
+
+
+class StoragePrepared(Struct, frozen=True):
+    min_next_version: int  # From the archive's last restore.
+
+
+class RestoreArchive(Struct, frozen=True):
+    """`init` to the first origin, after PrepareStorage: serve each head as `next_version`."""
+
+    archive_url: str
+    cluster_id: str
+    next_version: int
+    head_versions: dict[str, int]  # By model. The others serve their newest version.
+    should_write: bool  # Otherwise the origin only checks the request.
+
+
+class RestorePlan(Struct, frozen=True):
+    lease_seconds: float  # The longest lease that the archive's last claim records.
 
 
 class BeginObjectUpload(Struct, frozen=True):
@@ -106,6 +134,11 @@ class ArchiveRevocation(Struct, frozen=True):
     version: int
 
 
+class RevocationArchived(Struct, frozen=True):
+    # Origins that have lost the archive may still run, and serve this version or earlier ones.
+    unfenced_version: int
+
+
 class WatchUploads(Struct, frozen=True):
     """Agent to origin: push the upload in progress, if any, and every later one."""
 
@@ -115,6 +148,18 @@ class UploadStaged(Struct, frozen=True):
 
     manifest: Manifest
     head_version: int = 0  # The sender's head. Far below the agent's head, the notice is stale.
+    needs_confirmation: bool = False  # Only a few agents are asked for UploadConfirmed.
+
+
+class WatchConfirmations(Struct, frozen=True):
+    """Publisher to origin: forward each UploadConfirmed of the staged upload."""
+
+
+class UploadConfirmed(Struct, frozen=True):
+    """Agent to origin to publisher: the payloads give content with every hash of these rows."""
+
+    update_id: str
+    digests: UploadDigests  # Of the agent's partition.
 
 
 class UploadAbandoned(Struct, frozen=True):
@@ -131,10 +176,15 @@ class ReadManifest(Struct, frozen=True):
 
 class ReadChunkTable(Struct, frozen=True):
     update_id: str
+    offset: int = 0  # In bytes.
 
 
 class ChunkTableRows(Struct, frozen=True):
     rows: bytes  # They may be corrupt.
+
+    @classmethod
+    def create_page(cls, table: ChunkTable, offset: int) -> Self:
+        return cls(bytes(memoryview(table.rows)[offset : offset + MAX_TABLE_PAGE_BYTES]))
 
 
 class ReadRange(Struct, frozen=True):

@@ -132,6 +132,8 @@ class PackIndex:
             raise self._create_error("footer")
         offset = self._records_offset + chunk_count * _RECORD_SIZE + indexes.start * size
         rows = self._read_bytes(offset, len(indexes) * size, "chunk table")
+        if size == ROW_SIZE:
+            return rows
         return b"".join(
             rows[i : i + size].ljust(ROW_SIZE, b"\0") for i in range(0, len(rows), size)
         )

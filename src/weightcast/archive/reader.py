@@ -33,7 +33,7 @@ from weightcast.errors import (
     LimitExceededError,
     VersionUnavailableError,
 )
-from weightcast.format.chunk_table import ChunkTable, UploadDigests
+from weightcast.format.chunk_table import ROW_SIZE, ChunkTable, UploadDigests
 from weightcast.format.manifest import ChunkLayout, ChunkRange, Manifest, validate_manifest
 from weightcast.format.safetensors import Schema
 from weightcast.format.version_data import VersionData
@@ -58,6 +58,16 @@ def _select_majority(copies: Collection[bytes]) -> bytes:
     """A value that most copies have is their median."""
     values = numpy.stack([numpy.frombuffer(copy, numpy.uint8) for copy in copies])
     return bytes(numpy.sort(values, axis=0)[len(copies) // 2])
+
+
+async def read_table_pages(
+    manifest: Manifest, read_page: Callable[[ReadChunkTable], Awaitable[ChunkTableRows]]
+) -> ChunkTable:
+    """The result is not verified."""
+    rows = page = (await read_page(ReadChunkTable(manifest.update_id))).rows
+    while page and len(rows) < ChunkLayout(manifest).chunk_count * ROW_SIZE:
+        rows += (page := (await read_page(ReadChunkTable(manifest.update_id, len(rows)))).rows)
+    return ChunkTable(manifest, rows)
 
 
 class ArchiveReader:
@@ -114,14 +124,21 @@ class ArchiveReader:
 
     async def read_table(self, manifest: Manifest, digests: UploadDigests) -> ChunkTable:
         """If every origin's table is corrupt, the majority for each byte may still be intact."""
-        request = ReadChunkTable(manifest.update_id)
         copies: dict[str, bytes] = {}  # By origin address.
-        while len(copies) < len(self._config.origins):
-            reply, address = await self._client.call_any(
-                request, ChunkTableRows, self._timeout_seconds, excluded_addresses=copies
+        address = ""
+
+        async def read_page(request: ReadChunkTable) -> ChunkTableRows:
+            nonlocal address
+            # The origin that has sent the first page sends the others.
+            others = set(self._config.origins) - {address} if request.offset else ()
+            page, address = await self._client.call_any(
+                request, ChunkTableRows, self._timeout_seconds, copies, others
             )
-            table = ChunkTable(manifest, reply.rows)
-            copies[address] = reply.rows
+            return page
+
+        while len(copies) < len(self._config.origins):
+            table = await read_table_pages(manifest, read_page)
+            copies[address] = bytes(table.rows)
             if await asyncio.to_thread(table.compute_digests) == digests:
                 return table
         table = ChunkTable(manifest, await asyncio.to_thread(_select_majority, copies.values()))

@@ -1,8 +1,9 @@
 """Which packs an archive may drop, and when it stores a full copy. No I/O."""
 
 import asyncio
+import math
 from collections import deque
-from collections.abc import Collection, Iterable, Mapping, Sequence
+from collections.abc import Collection, Iterable, Mapping, Sequence, Set
 
 from weightcast.archive.messages import PackSummary
 from weightcast.config import MAX_VERSION_LAG
@@ -23,24 +24,29 @@ class PinHorizon:
 
     No host admits version v once v + MAX_VERSION_LAG + 1 is chosen, and no pin outlives
     `max_pin_seconds`. Learning of an entry late only makes the result more conservative.
-    A request that names its version can pin an older one, so those pins are recorded too.
+    A request that names its version can pin an older one. A session records that pin.
     """
 
     def __init__(self) -> None:
         self.first_protected_version = 1
-        # Set once a starting origin has its saved pins, and the hosts have had time to reconnect.
+        # Set once a starting origin has its saved pins, and the other origins' sessions.
         # Until then it removes no version that it has found at its start.
         self.has_all_pins = asyncio.Event()
+        # By a tag or by `keep_every`. The archive may have dropped some of the latter earlier.
+        self.kept_versions: Set[int] = frozenset()
         self._heads: deque[tuple[float, int]] = deque()
         self._pin_deadlines: dict[int, float] = {}  # By version.
-        self._evaluation_versions: set[int] = set()  # A subset of those versions.
 
     @property
     def pinned_versions(self) -> list[int]:
         return sorted(self._pin_deadlines)
 
     def is_protected(self, version: int) -> bool:
-        return version >= self.first_protected_version or version in self._pin_deadlines
+        return (
+            version >= self.first_protected_version
+            or version in self._pin_deadlines
+            or version in self.kept_versions
+        )
 
     def record_pins(
         self,
@@ -52,33 +58,20 @@ class PinHorizon:
         for version in filter(lambda item: item > 0, versions):
             deadlines[version] = max(deadlines.get(version, 0.0), now_seconds + lifetime_seconds)
 
-    def record_evaluations(
-        self,
-        versions: Collection[int],
-        now_seconds: float,
-        lifetime_seconds: float = PIN_REPORT_LIFETIME_SECONDS,
-    ) -> None:
-        """Record pins that may outlast the protection that their versions have by age."""
-        self.record_pins(versions, now_seconds, lifetime_seconds)
-        self._evaluation_versions.update(self._pin_deadlines.keys() & versions)
-
-    def list_persistent_pins(self) -> list[int]:
-        """Return the pins that a restart must restore. The others end before they matter."""
-        return [
-            version
-            for version in self.pinned_versions
-            if version < self.first_protected_version or version in self._evaluation_versions
-        ]
-
     def observe_head(self, version: int, now_seconds: float) -> None:
         if not self._heads or version > self._heads[-1][1]:
             self._heads.append((now_seconds, version))
 
-    def advance(self, now_seconds: float, max_pin_seconds: float) -> None:
-        while self._heads and now_seconds - self._heads[0][0] >= max_pin_seconds:
+    def advance(
+        self, now_seconds: float, max_pin_seconds: float, last_version: float = math.inf
+    ) -> None:
+        """The ages of heads above `last_version` do not count yet."""
+        heads = self._heads
+        while (
+            heads and now_seconds - heads[0][0] >= max_pin_seconds and heads[0][1] <= last_version
+        ):
             self.raise_to(self._heads.popleft()[1] - MAX_VERSION_LAG)
         self._pin_deadlines = {v: s for v, s in self._pin_deadlines.items() if s > now_seconds}
-        self._evaluation_versions.intersection_update(self._pin_deadlines)
 
     def list_head_ages(self, now_seconds: float) -> list[tuple[float, int]]:
         """Return pairs of a version's minimum age and its number. Any subset of them is safe."""

@@ -17,7 +17,7 @@ MARKS_FORMAT_VERSION = 2  # Format 1 has the first two fields, and no checksum.
 
 
 class RetentionMarks(msgspec.Struct, frozen=True):
-    """Saved without fsync: lost ages make the archive keep more, and hosts report pins again."""
+    """Saved without fsync: lost ages make the archive keep more, and sessions hold the pins."""
 
     cluster_id: str = ""
     first_protected_version: int = 1
@@ -43,8 +43,14 @@ class RetentionMarks(msgspec.Struct, frozen=True):
             and self.head_version <= head_version
         )
 
-    def restore_horizon(self, horizon: PinHorizon, boot_id: str, now_seconds: float) -> None:
-        horizon.record_evaluations(self.pinned_versions, now_seconds, EVALUATION_GRACE_SECONDS)
+    def restore_horizon(
+        self,
+        horizon: PinHorizon,
+        boot_id: str,
+        now_seconds: float,
+        pin_lifetime_seconds: float = EVALUATION_GRACE_SECONDS,
+    ) -> None:
+        horizon.record_pins(self.pinned_versions, now_seconds, pin_lifetime_seconds)
         horizon.raise_to(self.first_protected_version)
         saved_seconds = self.boot_seconds if self.boot_id == boot_id else now_seconds
         horizon.merge_head_ages(self.head_ages, min(saved_seconds, now_seconds))

@@ -24,6 +24,7 @@ from weightcast.audit.records import (
 )
 from weightcast.audit.report import AuditReport, Finding, Outcome
 from weightcast.config import MIB
+from weightcast.format.version_key import VersionKey
 
 GZIP_FIRST_BYTE = b"\x1f"  # No JSON text starts with it.
 MAX_LINE_LENGTH = 256 * MIB
@@ -47,12 +48,14 @@ def read_lines(path: Path) -> Iterator[str]:
 
 
 class ClaimSpool:
-    def __init__(self, directory: Path | None) -> None:
-        self.token_counts: Counter[int] = Counter()  # To recompute, by version.
+    def __init__(self, directory: Path | None, default_model: str) -> None:
+        self.token_counts: Counter[VersionKey] = Counter()  # To recompute.
+        self._default_model = default_model
         self.line_count = 0  # Excludes blank lines.
         self.engine_names: set[str] = set()
         self._file = tempfile.TemporaryFile(dir=directory)  # noqa: SIM115  Closed by `close`.
-        self._ranges: dict[int, array[int]] = defaultdict(lambda: array("Q"))  # Offset, size, ...
+        # Each has an offset and a size per claim.
+        self._ranges: dict[VersionKey, array[int]] = defaultdict(lambda: array("Q"))
         self._size = 0
 
     def close(self) -> None:
@@ -68,7 +71,7 @@ class ClaimSpool:
             )
         self.line_count += 1
         try:
-            claims = parse_record(line, line_number)
+            claims = parse_record(line, line_number, self._default_model)
         except InconsistentRecordError as error:
             return report.add_finding(Finding(line_number, None, Outcome.MISMATCHED, str(error)))
         except InvalidRecordError as error:
@@ -78,15 +81,16 @@ class ClaimSpool:
             return report.add_finding(Finding(line_number, None, Outcome.SKIPPED, message))
         for claim in claims:
             size = self._file.write(msgspec.json.encode(claim))
-            self._ranges[claim.version].extend((self._size, size))
+            key = VersionKey(claim.model, claim.version)
+            self._ranges[key].extend((self._size, size))
             self._size += size
-            self.token_counts[claim.version] += claim.request.max_tokens
+            self.token_counts[key] += claim.request.max_tokens
             self.engine_names.add(str(claim.engine_parameters.get("engine"))[:64])
 
-    def read_batches(self, version: int, batch_token_count: int) -> Iterator[list[Claim]]:
+    def read_batches(self, key: VersionKey, batch_token_count: int) -> Iterator[list[Claim]]:
         self._file.flush()
         decoder = msgspec.json.Decoder(Claim)
-        ranges = iter(self._ranges[version])
+        ranges = iter(self._ranges[key])
         batch: list[Claim] = []
         token_count = 0
         for offset, size in zip(ranges, ranges, strict=True):

@@ -21,7 +21,7 @@ def find_difference(claim: Claim, output: Output, logprob_tolerance: float) -> s
 
 def find_contradiction(claim: Claim) -> str | None:
     """Describe a way in which `claim` is wrong whatever the weights compute."""
-    expected = format_fingerprint(claim.version, claim.digest or "")
+    expected = format_fingerprint(claim.version, claim.digest or "", claim.model)
     if claim.system_fingerprint in (None, expected):
         return claim.usage_difference
     return f"system_fingerprint={claim.system_fingerprint!r:.100}, {expected=}"

@@ -19,7 +19,7 @@ from weightcast.audit.logprob_comparison import find_logprob_difference
 from weightcast.audit.records import Claim, InvalidRecordError
 from weightcast.audit.report import Finding, Outcome
 from weightcast.config import MIB
-from weightcast.engines.interface import Recomputer
+from weightcast.engines.interface import Adapter, Recomputer
 from weightcast.engines.registry import open_recomputer
 from weightcast.errors import ConfigurationError, WeightcastError
 
@@ -40,8 +40,16 @@ class Tolerances(msgspec.Struct):
     external_logprob: float
 
 
-class _Job(msgspec.Struct):
+class VersionFiles(msgspec.Struct, frozen=True):
+    """`directory` is updated in place, so it identifies nothing without `digest`."""
+
     directory: str
+    digest: str
+
+
+class _Job(msgspec.Struct):
+    weights: VersionFiles
+    adapter: VersionFiles | None
     tolerances: Tolerances
     claims: list[Claim]
 
@@ -65,11 +73,13 @@ class RecomputationProcess:
             )
         return self._process
 
-    async def check_claims(self, directory: Path, claims: Sequence[Claim]) -> list[Finding]:
-        """Return one finding per claim. `directory` holds the version that all of them name."""
+    async def check_claims(
+        self, weights: VersionFiles, adapter: VersionFiles | None, claims: Sequence[Claim]
+    ) -> list[Finding]:
+        """Return one finding per claim. All of them name `adapter`, or else `weights`."""
         process = await self.start()
         assert process.stdin is not None and process.stdout is not None
-        job = _Job(str(directory), self._tolerances, list(claims))
+        job = _Job(weights, adapter, self._tolerances, list(claims))
         with contextlib.suppress(ConnectionError, RuntimeError):  # Reported below.
             process.stdin.write(msgspec.json.encode(job) + b"\n")
             await process.stdin.drain()
@@ -88,29 +98,33 @@ class RecomputationProcess:
 
 
 @functools.lru_cache(maxsize=1)
-def _get_recomputer(directory: str, version: int, engine_parameters: bytes) -> Recomputer:
-    """`version` is part of the key because `directory` is updated in place."""
-    return open_recomputer(msgspec.json.decode(engine_parameters), Path(directory))
+def _get_recomputer(weights: VersionFiles, engine_parameters: bytes) -> Recomputer:
+    return open_recomputer(msgspec.json.decode(engine_parameters), Path(weights.directory))
 
 
 @functools.lru_cache(maxsize=1)
-def _get_scorer(directory: str, version: int) -> "TokenScorer":
+def _get_scorer(weights: VersionFiles) -> "TokenScorer":
     try:
         from weightcast.audit.scoring import TokenScorer
     except ModuleNotFoundError as error:
         raise ConfigurationError(f"{error}: install weightcast[transformers]") from error
-    return TokenScorer(Path(directory))
+    return TokenScorer(Path(weights.directory))
 
 
 def _check_claim(job: _Job, claim: Claim) -> Finding:
+    files = job.adapter
+    adapter = (
+        Adapter(claim.model, claim.version, files.digest, Path(files.directory)) if files else None
+    )
     try:
         if claim.engine_parameters.get("engine") == "external":
-            scorer = _get_scorer(job.directory, claim.version)
-            difference = find_logprob_difference(claim, scorer, job.tolerances.external_logprob)
+            scorer = _get_scorer(job.weights)
+            with scorer.use_adapter(adapter):
+                difference = find_logprob_difference(claim, scorer, job.tolerances.external_logprob)
             outcome = Outcome.WITHIN_TOLERANCE
         else:
             parameters = msgspec.json.encode(claim.engine_parameters, order="sorted")
-            output = _get_recomputer(job.directory, claim.version, parameters)(claim.request)
+            output = _get_recomputer(job.weights, parameters)(claim.request, adapter)
             difference = find_difference(claim, output, job.tolerances.logprob)
             if difference and output.inexactness and not find_contradiction(claim):
                 raise InvalidRecordError(f"{difference}, but {output.inexactness}")

@@ -7,9 +7,10 @@ import msgspec
 
 from weightcast.api.requests import CompletionRequest, TokenId, parse_completion_request
 from weightcast.api.responses import assemble_stream, format_token
+from weightcast.config import DEFAULT_MODEL, check_model_name
 from weightcast.engines.interface import GenerationRequest, TopLogprobs
 from weightcast.engines.tool_calls import ToolCall
-from weightcast.errors import InvalidRequestError, WeightcastError
+from weightcast.errors import ConfigurationError, InvalidRequestError, WeightcastError
 
 
 class InvalidRecordError(WeightcastError):
@@ -21,11 +22,13 @@ class InconsistentRecordError(WeightcastError):
 
 
 class Claim(msgspec.Struct, frozen=True, array_like=True):
-    """That `version` answers `request` with `token_ids`, from `first_token_index` on."""
+    """That `version` of `model` answers `request` with `token_ids`, from `first_token_index` on."""
 
     line_number: int
+    model: str
     version: int
     digest: str | None
+    base: tuple[str | None, int | None, str | None]  # An adapter's, as far as the record has it.
     engine_parameters: dict[str, Any]
     request: GenerationRequest
     resumed_token_ids: list[int]  # The start of the output, according to the request.
@@ -43,6 +46,7 @@ class Claim(msgspec.Struct, frozen=True, array_like=True):
     usage_difference: str | None  # Reported last: a difference in the tokens names the cause.
 
 
+_Version = Annotated[int, msgspec.Meta(ge=-(1 << 63), le=(1 << 63) - 1)]
 _Logprob = Annotated[float, msgspec.Meta(ge=-1e308, le=1e308)]
 _TokenName = Annotated[str, msgspec.Meta(pattern=r"^token_id:[0-9]{1,10}$")]
 
@@ -108,10 +112,14 @@ class _Usage(msgspec.Struct):
 
 
 class _Response(_SharedFields):
-    weight_version: Annotated[int, msgspec.Meta(ge=-(1 << 63), le=(1 << 63) - 1)]
+    weight_version: _Version
     engine_parameters: dict[str, Any]
     choices: Annotated[list[_Choice], msgspec.Meta(min_length=1)]
+    weight_model: str = ""
     weight_digest: str | None = None
+    base_weight_model: str | None = None
+    base_weight_version: _Version | None = None
+    base_weight_digest: str | None = None
     system_fingerprint: str | None = None
     created: Annotated[int, msgspec.Meta(ge=0, lt=1 << 32)] | None = None
     usage: _Usage | None = None
@@ -214,7 +222,7 @@ def _limit_generation(request: GenerationRequest, token_count: int) -> Generatio
     return msgspec.structs.replace(request, max_tokens=min(request.max_tokens, max_tokens))
 
 
-def parse_record(line: str, line_number: int) -> list[Claim]:
+def parse_record(line: str, line_number: int, default_model: str = DEFAULT_MODEL) -> list[Claim]:
     """The result is empty without tokens: for a refusal, an abort or an empty part of a stream."""
     try:
         # Unlike msgspec, `json` reads the NaN that Python writes for a field such as a reward.
@@ -232,6 +240,7 @@ def parse_record(line: str, line_number: int) -> list[Claim]:
         raise InvalidRecordError(
             f'{error}; expected {{"request": BODY, "response": BODY}} on one line'
         ) from error
+    response.weight_model = _identify_model(request, response, default_model)
     for choice in response.choices:
         choice.token_ids = _extract_token_ids(choice)
     _check_choice_indexes(request, response)
@@ -247,6 +256,21 @@ def parse_record(line: str, line_number: int) -> list[Claim]:
         for choice in response.choices
     )
     return list(filter(None, claims))
+
+
+def _identify_model(request: CompletionRequest, response: _Response, default_model: str) -> str:
+    *fingerprint_parts, _ = (response.system_fingerprint or "").split(":")
+    model = response.weight_model or next(iter(fingerprint_parts), default_model)
+    try:
+        check_model_name(model)
+    except ConfigurationError as error:
+        raise InvalidRecordError(f"weight_model is invalid: {error}") from error
+    # A cluster with only the default model accepts any name.
+    if model != DEFAULT_MODEL and request.requested_model not in ("", model):
+        raise InconsistentRecordError(
+            f"weight_model={model!r}, but the request has model={request.requested_model!r:.100}"
+        )
+    return model
 
 
 def _check_choice_indexes(request: CompletionRequest, response: _Response) -> None:
@@ -317,7 +341,13 @@ def _create_claim(
     fingerprint_digest = (response.system_fingerprint or "").rpartition(":")[2] or None
     return Claim(
         line_number=line_number,
+        model=response.weight_model,
         version=response.weight_version,
+        base=(
+            response.base_weight_model,
+            response.base_weight_version,
+            response.base_weight_digest,
+        ),
         digest=fingerprint_digest if response.weight_digest is None else response.weight_digest,
         engine_parameters=response.engine_parameters,
         request=generation,

@@ -1,8 +1,11 @@
 """The result of an audit."""
 
+import bisect
 from enum import StrEnum
 
 import msgspec
+
+from weightcast.config import DEFAULT_MODEL
 
 MAX_REPORTED_FINDING_COUNT = 20  # Of each outcome; the counts cover all.
 
@@ -28,6 +31,7 @@ class Finding(msgspec.Struct, frozen=True):
     version: int | None
     outcome: Outcome
     message: str = ""
+    model: str | None = None
 
 
 class AuditReport(msgspec.Struct):
@@ -40,7 +44,8 @@ class AuditReport(msgspec.Struct):
     skipped_count: int = 0
     verified_token_count: int = 0
     version_count: int = 0
-    unavailable_versions: list[int] = []
+    unavailable_versions: list[int] = []  # Of the default model.
+    unavailable_versions_by_model: dict[str, list[int]] = {}
     findings: list[Finding] = []
 
     @property
@@ -68,6 +73,10 @@ class AuditReport(msgspec.Struct):
         )
         if is_problem and count <= MAX_REPORTED_FINDING_COUNT:
             self.findings.append(finding)
+
+    def add_unavailable_version(self, model: str, version: int) -> None:
+        bisect.insort(self.unavailable_versions_by_model.setdefault(model, []), version)
+        self.unavailable_versions = self.unavailable_versions_by_model.get(DEFAULT_MODEL, [])
 
     def format_summary(self) -> str:
         version_noun = "version" if self.version_count == 1 else "versions"

@@ -1,15 +1,17 @@
 """Computes a version's logprobs for recorded tokens, with transformers in float32."""
 
 from collections.abc import Collection, Sequence
+from contextlib import AbstractContextManager
 from pathlib import Path
 from typing import Any
 
 import torch
 from torch.nn.utils.parametrize import register_parametrization
 
-from weightcast.engines.interface import GenerationRequest, TopLogprobs
-from weightcast.engines.transformers_loader import ModelLoader
-from weightcast.engines.transformers_text import tokenize_prompt
+from weightcast.engines.interface import Adapter, GenerationRequest, TopLogprobs
+from weightcast.engines.transformers.adapter import apply_adapter, cache_last_adapter
+from weightcast.engines.transformers.loader import ModelLoader
+from weightcast.engines.transformers.text import tokenize_prompt
 from weightcast.errors import InvalidRequestError
 
 STEP_TOKEN_COUNT = 512  # Bounds the memory for logits.
@@ -17,28 +19,47 @@ _PROBE_TOKEN_COUNT = 16
 _PROBE_TOLERANCE = 1e-3
 
 
-class _CastToFloat32(torch.nn.Module):
+class _WeightCast(torch.nn.Module):
+    dtype = torch.float32
+
     def forward(self, weight: torch.Tensor) -> torch.Tensor:
-        return weight.float()
+        return weight.to(self.dtype)
 
 
 class TokenScorer:
     """Weights stay in their files and are cast at each use, so processes share one copy."""
 
     def __init__(self, directory: Path) -> None:
-        self._network, self._tokenizer = ModelLoader().load_model(directory)
+        model = ModelLoader().load_model(directory)
+        self._network, self._tokenizer = model.network, model.tokenizer
+        self._get_adapter = cache_last_adapter(model)
         self._last_position = 0  # Of the sequence in progress.
+        self._cast = _WeightCast()
         for module in list(self._network.modules()):
             if getattr(module, "rope_type", None) == "longrope":
                 module.register_forward_hook(self._compute_rotary_embeddings, with_kwargs=True)
             for name, parameter in list(module.named_parameters(recurse=False)):
                 if parameter.is_floating_point():
-                    register_parametrization(module, name, _CastToFloat32(), unsafe=True)
+                    register_parametrization(module, name, self._cast, unsafe=True)
+
+    def use_adapter(self, adapter: Adapter | None) -> AbstractContextManager[None]:
+        """The logprobs are those of `adapter` within the context."""
+        return apply_adapter(self._get_adapter(adapter))
 
     def tokenize_prompt(self, request: GenerationRequest) -> list[int]:
         return tokenize_prompt(self._tokenizer, request)
 
-    @torch.inference_mode()
+    def compute_rounded_logprobs(
+        self, token_ids: Sequence[int], candidates: Sequence[Collection[int]]
+    ) -> list[TopLogprobs]:
+        """Like `compute_logprobs`, but in bfloat16, the coarsest dtype of activations."""
+        uses_cache = self._should_use_cache(token_ids)
+        self._cast.dtype = torch.bfloat16
+        try:
+            return self._score_steps(token_ids, candidates, uses_cache)
+        finally:
+            self._cast.dtype = torch.float32
+
     def compute_logprobs(
         self, token_ids: Sequence[int], candidates: Sequence[Collection[int]]
     ) -> list[TopLogprobs]:
@@ -49,7 +70,12 @@ class TokenScorer:
         config = self._network.config.get_text_config()
         if len(token_ids) > (max_length := getattr(config, "max_position_embeddings", 1 << 20)):
             raise InvalidRequestError(f"token_count={len(token_ids)} exceeds {max_length=}")
-        uses_cache = len(token_ids) > STEP_TOKEN_COUNT and self._can_use_cache(token_ids)
+        return self._score_steps(token_ids, candidates, self._should_use_cache(token_ids))
+
+    @torch.inference_mode()
+    def _score_steps(
+        self, token_ids: Sequence[int], candidates: Sequence[Collection[int]], uses_cache: bool
+    ) -> list[TopLogprobs]:
         logprobs, cache = [], None
         self._last_position = len(token_ids) - 1
         for start in range(0, len(token_ids), STEP_TOKEN_COUNT):
@@ -61,12 +87,15 @@ class TokenScorer:
             cache = output.get("past_key_values") if uses_cache else None
             step_logits = output.logits[0, start - end :]
             for logits, ids in zip(step_logits, map(list, candidates[start:end]), strict=True):
-                values = logits.log_softmax(-1)[ids].tolist() if ids else []
+                values = logits.float().log_softmax(-1)[ids].tolist() if ids else []
                 logprobs.append(dict(zip(ids, values, strict=True)))
         return logprobs
 
-    def _can_use_cache(self, token_ids: Sequence[int]) -> bool:
+    @torch.inference_mode()
+    def _should_use_cache(self, token_ids: Sequence[int]) -> bool:
         """A recurrent model may lack `past_key_values`, or continue from it for one token only."""
+        if len(token_ids) <= STEP_TOKEN_COUNT:
+            return False
         input_ids = torch.tensor([token_ids[:_PROBE_TOKEN_COUNT]])
         first_ids, second_ids = input_ids.chunk(2, dim=1)
         cache = self._network(first_ids, use_cache=True).get("past_key_values")

@@ -11,7 +11,7 @@ from weightcast.format.version_data import VersionData
 from weightcast.log.entry import LogEntry
 from weightcast.system.available_memory import read_available_memory_bytes
 from weightcast.system.mapped_file import close_files
-from weightcast.system.reaper import create_temporary_directory
+from weightcast.system.reaper import Reaper, remove_directory
 
 SHARED_MEMORY_DIRECTORY = Path("/dev/shm")
 MIN_SHARED_MEMORY_RATIO = 4  # Free space over version size: an agent may need the same tmpfs.
@@ -20,33 +20,34 @@ MIN_SHARED_MEMORY_RATIO = 4  # Free space over version size: an agent may need t
 class VersionDirectory:
     """Loading versions in ascending order reads each delta once and applies it in place."""
 
-    def __init__(self, reader: VersionReader, scratch_directory: Path | None) -> None:
-        self._reader = reader
+    def __init__(self, scratch_directory: Path | None) -> None:
         self._scratch_directory = scratch_directory
+        self._reaper: Reaper | None = None  # It is a process, so all versions share it.
         self._cleanup = ExitStack()
-        self._links = ExitStack()
-        self._links.enter_context(reader.keep_links_open())
         self._files: tuple[Path, VersionData] | None = None
         self._verified: VersionData | None = None
+        self._reader: VersionReader | None = None  # Of `_verified`.
 
     def close(self) -> None:
-        self._links.close()
         self._remove_files()
+        if self._reaper is not None:
+            self._reaper.close()
 
     def _remove_files(self) -> None:
         self._files = self._verified = None
         self._cleanup.close()
 
-    async def load_version(self, entry: LogEntry) -> Path:
+    async def load_version(self, reader: VersionReader, entry: LogEntry) -> Path:
         """Replace the previous version. Raises VersionUnavailableError if it is not archived."""
-        manifest = await read_entry_manifest(self._reader, entry)
+        manifest = await read_entry_manifest(reader, entry)
         if self._files is None or self._files[1].manifest.files != manifest.files:
             self._remove_files()
             self._files = self._create_files(manifest)
         directory, allocation = self._files
-        data, base = VersionData(manifest, allocation.files), self._verified
-        self._verified = None
-        await self._reader.read_version(entry, data, base=base)
+        data = VersionData(manifest, allocation.files)
+        base = self._verified if reader is self._reader else None
+        self._verified, self._reader = None, reader
+        await reader.read_version(entry, data, base=base)
         self._verified = data
         return directory
 
@@ -58,8 +59,9 @@ class VersionDirectory:
             )
             if free_bytes >= MIN_SHARED_MEMORY_RATIO * manifest.total_size:
                 parent = SHARED_MEMORY_DIRECTORY
-        temporary = create_temporary_directory(parent, "weightcast-audit-")
-        directory = self._cleanup.enter_context(temporary)
+        self._reaper = self._reaper or Reaper()
+        directory = self._reaper.create_directory(parent, "weightcast-audit-")
+        self._cleanup.callback(remove_directory, str(directory))
         data = map_directory(manifest, directory)
         self._cleanup.callback(close_files, data.files)
         return directory, data

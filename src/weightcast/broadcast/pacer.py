@@ -24,6 +24,10 @@ MIN_PAUSE_SECONDS = 0.0005
 # Paused threads compute their delay again once the rate has risen by this factor.
 WAKEUP_RATE_MULTIPLE = 1.5
 
+# So many samples after an update's start lower no rate: their load may be that of a learner, an
+# origin or other agents on the same cores, which ends with the update.
+IGNORED_SAMPLE_COUNT = 2
+
 ProgressReporter = Callable[[float, float], None]  # Takes `done_share` and `deadline_seconds`.
 
 
@@ -37,18 +41,23 @@ class Pacer:
     def __init__(self) -> None:
         self.is_saturated = False  # Inference leaves no more than the minimum spare rate.
         self.is_overdue = False  # An update has passed its deadline.
+        self.deadline_seconds = math.inf  # Of the update that has last reported, until it ends.
         self.pause_end_seconds = 0.0  # Of `wait_for_budget`; infinite during a pause.
         self._bucket = TokenBucket()
         self._spare_rate = self._lowest_rate = math.inf  # The lowest since the last wake-up.
         self._required_rates: dict[ProgressReporter, float] = {}
         self._ramp_start_seconds = -math.inf
+        self._ignorable_count, self._is_sample_ignored = 0, False
         self._foreground_cpu_seconds = 0.0
         self._paused_thread_count = 0
         self._thread_state = _ThreadState()
         self._rate_increased = threading.Condition(threading.Lock())
 
     def set_spare_rate(self, rate: float, *, is_saturated: bool) -> None:
-        self._spare_rate, self.is_saturated = rate, is_saturated
+        self._is_sample_ignored = self._ignorable_count > 0 and rate < self._spare_rate < math.inf
+        self._ignorable_count -= 1
+        if not self._is_sample_ignored:
+            self._spare_rate, self.is_saturated = rate, is_saturated
         self._update_rate()
 
     @contextlib.contextmanager
@@ -57,9 +66,12 @@ class Pacer:
         start_cpu_seconds, estimator = self._foreground_cpu_seconds, CostEstimator(size_bytes)
         if self.is_saturated and not self._required_rates:  # Later load may be the update's own.
             self._ramp_start_seconds = time.monotonic()
+        if not self._is_sample_ignored:  # Or frequent updates would hide every sample.
+            self._ignorable_count = IGNORED_SAMPLE_COUNT
 
         def report_progress(done_share: float, deadline_seconds: float) -> None:
             cpu_seconds = self._foreground_cpu_seconds - start_cpu_seconds
+            self.deadline_seconds = deadline_seconds
             remaining_seconds = deadline_seconds - time.monotonic()
             self._required_rates[report_progress] = compute_required_rate(
                 estimator.estimate_remaining_cost(cpu_seconds, done_share, remaining_seconds),
@@ -71,6 +83,7 @@ class Pacer:
             yield report_progress
         finally:
             self._required_rates.pop(report_progress, None)
+            self.deadline_seconds = math.inf
             self._update_rate()
 
     def wait_for_budget(self, size_bytes: int = 0) -> None:

@@ -6,7 +6,14 @@ from typing import Annotated
 
 import typer
 
-from weightcast.cli.options import MAX_OPTION_VALUE, AdvertiseOption, ListenOption, OriginsOption
+from weightcast.cli.options import (
+    MAX_OPTION_VALUE,
+    AdvertiseOption,
+    ListenOption,
+    ModelsOption,
+    OriginsOption,
+)
+from weightcast.config import DEFAULT_ADAPTER_CACHE_BYTES, DEFAULT_MODEL
 
 
 def run_agent(
@@ -16,12 +23,34 @@ def run_agent(
     ],
     origins: OriginsOption = None,
     advertise: AdvertiseOption = None,
+    models: ModelsOption = None,
+    memory_limit_bytes: Annotated[
+        int | None,
+        typer.Option(
+            min=1,
+            help="For the slots, histories and payload caches of all models.",
+            show_default="what the machine permits",
+        ),
+    ] = None,
     max_resident_versions: Annotated[
         int,
         typer.Option(
-            min=2, max=MAX_OPTION_VALUE, help="Version slots, counting the one being downloaded."
+            min=2,
+            max=MAX_OPTION_VALUE,
+            help="Each model's slots, counting the one being downloaded.",
         ),
     ] = 3,
+    history_bytes: Annotated[
+        int | None,
+        typer.Option(
+            min=0,
+            help="Memory for each model's undo log, which rebuilds recent versions.",
+            show_default="a third of a version",
+        ),
+    ] = None,
+    adapter_cache_bytes: Annotated[
+        int, typer.Option(min=0, help="Memory for the LoRA adapters of each model.")
+    ] = DEFAULT_ADAPTER_CACHE_BYTES,
     zone: Annotated[str, typer.Option(help="Hosts relay only to hosts of the same zone.")] = "",
     partition: Annotated[
         str,
@@ -34,6 +63,13 @@ def run_agent(
     replica: Annotated[
         str, typer.Option(metavar="NAME", help="Shared by the hosts that serve one copy together.")
     ] = "",
+    whole_versions: Annotated[
+        bool,
+        typer.Option(
+            "--whole-versions",
+            help="Hold every tensor despite --partition, as tensor parallelism across hosts needs.",
+        ),
+    ] = False,
 ) -> None:
     """Receive, relay and hold versions for the workers of this host."""
     from weightcast.agent.process import serve_agent
@@ -58,5 +94,10 @@ def run_agent(
             zone,
             partition=held_partition,
             replica=replica,
+            history_bytes=history_bytes,
+            holds_whole_versions=whole_versions,
+            models=models or [DEFAULT_MODEL],
+            memory_limit_bytes=memory_limit_bytes,
+            adapter_cache_bytes=adapter_cache_bytes,
         )
     )

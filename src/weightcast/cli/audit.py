@@ -6,9 +6,14 @@ from typing import Annotated
 
 import typer
 
-from weightcast.cli.options import ArchiveUrlOption, JsonOption, OriginsOption
+from weightcast.cli.options import ArchiveUrlOption, JsonOption, ModelOption, OriginsOption
 from weightcast.cli.progress import run_with_progress
+from weightcast.config import DEFAULT_MODEL
 from weightcast.system.diagnostics import escape_unprintable
+
+
+def _name_model(model: str | None) -> str:
+    return "" if model in (None, DEFAULT_MODEL) else f"model {model}: "
 
 
 def run_audit(
@@ -41,8 +46,11 @@ def run_audit(
     json_output: JsonOption = False,
     origins: OriginsOption = None,
     archive_url: ArchiveUrlOption = None,
+    model: ModelOption = DEFAULT_MODEL,
 ) -> None:
     """Recompute recorded outputs from the archived weights of the versions that they claim.
+
+    Each record names its model. --model is that of the records that name none.
 
     Of an external server's output, only the logprobs are compared, within a tolerance.
 
@@ -63,7 +71,7 @@ def run_audit(
             "Auditing",
             lambda on_progress: audit_file(
                 file,
-                load_config(origins),
+                load_config(origins, model=model),
                 archive_url=archive_url,
                 process_count=process_count,
                 logprob_tolerance=logprob_tolerance,
@@ -76,12 +84,16 @@ def run_audit(
         print(f"weightcast audit: error: {describe_error(error)}", file=sys.stderr)
         raise typer.Exit(INVALID_EXIT_STATUS) from error
     for finding in report.findings:
-        version = "" if finding.version is None else f" (version {finding.version})"
+        version = (
+            ""
+            if finding.version is None
+            else f" ({_name_model(finding.model)}version {finding.version})"
+        )
         location = f"{file}:{finding.line_number}"
         line = f"{location}: {finding.outcome}{version}: {finding.message}"
         print(escape_unprintable(line), file=sys.stderr)
-    if report.unavailable_versions:
-        versions = ", ".join(map(str, report.unavailable_versions))
+    for name, numbers in report.unavailable_versions_by_model.items():
+        versions = _name_model(name) + ", ".join(map(str, numbers))
         print(f"the weights of these versions are no longer archived: {versions}", file=sys.stderr)
     print(msgspec.json.encode(report).decode() if json_output else report.format_summary())
     raise typer.Exit(report.exit_status)

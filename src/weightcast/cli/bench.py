@@ -1,6 +1,7 @@
 """`weightcast bench`. Results are compared across releases, so its workload options are stable."""
 
 import os
+import re
 from pathlib import Path
 from typing import Annotated, Any
 
@@ -26,15 +27,22 @@ def create_option(panel: str, description: str, **settings: Any) -> Any:
     return typer.Option(help=description, rich_help_panel=panel, **settings)
 
 
-def parse_list(text: str) -> list[str]:
-    """Split `A,B,...`, or the content of the file that `@PATH` names."""
-    content = Path(text[1:]).read_text(errors="replace") if text.startswith("@") else text
-    return content.replace(",", " ").split()
+def parse_list(option: str, text: str, *, may_be_empty: bool = False) -> list[str]:
+    """Split `A,B,...`, or the content of the file that `@PATH` names. `#` starts a comment."""
+    try:
+        content = Path(text[1:]).read_text("utf-8-sig") if text.startswith("@") else text
+    except UnicodeDecodeError as error:
+        raise ConfigurationError(f"{option} {text} is not UTF-8 text: {error}") from error
+    items = re.sub("#.*", "", content).replace(",", " ").split()
+    if text and not (items or may_be_empty):
+        raise ConfigurationError(f"{option} {text} is an empty list")
+    return items
 
 
 def parse_cores(text: str) -> list[int]:
+    parts = parse_list("--host-cores", text)
     try:
-        ranges = [[int(bound) for bound in part.split("-", 1)] for part in parse_list(text)]
+        ranges = [[int(bound) for bound in part.split("-", 1)] for part in parts]
     except ValueError:
         raise ConfigurationError(f"--host-cores {text!r} is not a list such as 0-7,12") from None
     return [core for bounds in ranges for core in range(bounds[0], min(bounds[-1], 8192) + 1)]
@@ -161,7 +169,11 @@ def run_bench(
     with contextlib.ExitStack() as stack:
         faults = None
         if gateways:
-            lists = (parse_list(gateways), parse_list(workers), parse_list(exclude))
+            lists = (
+                parse_list("--gateways", gateways),
+                parse_list("--workers", workers),
+                parse_list("--exclude", exclude, may_be_empty=True),
+            )
             target = uvloop.run(describe_running_cluster(load_config(origins), *lists, link_mbit))
         else:
             lease_seconds = lease_seconds or (FAULT_LEASE_SECONDS if failed_relay_share else 60.0)

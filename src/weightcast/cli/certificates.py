@@ -16,7 +16,9 @@ def run_certificates(
         typer.Argument(help="The advertised host names or IP addresses, or `*.DOMAIN.TLD`."),
     ],
     name: Annotated[str, typer.Option(help="Writes or replaces NAME.pem and NAME.key.")] = "server",
-    validity_days: Annotated[int, typer.Option(min=1, max=3650)] = 365,
+    validity_days: Annotated[
+        int, typer.Option(min=1, max=3650, help="The certificate's lifetime.")
+    ] = 365,
 ) -> None:
     """Create a private authority and a server certificate, and print the TLS variables."""
     from weightcast.transport.certificates import create_certificates

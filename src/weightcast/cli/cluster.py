@@ -13,7 +13,7 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from weightcast.cli.options import JsonOption, LogDirectoryOption, NewArchiveUrlOption
+from weightcast.cli.options import JsonOption, LogDirectoryOption, ModelsOption, NewArchiveUrlOption
 from weightcast.config import load_config
 from weightcast.errors import ConfigurationError
 
@@ -43,25 +43,26 @@ def write_private_file(path: Path, text: str) -> None:
 @run_cluster.command("up")
 def start_cluster(
     agent_count: Annotated[int, typer.Option(min=1, help="The number of hosts.")] = 2,
-    workers_per_agent: Annotated[int, typer.Option(min=0)] = 1,
+    workers_per_agent: Annotated[int, typer.Option(min=0, help="Workers on each host.")] = 1,
     partition_count: Annotated[
         int, typer.Option(min=1, help="The number of hosts in a replica.")
     ] = 1,
-    origin_count: Annotated[int, typer.Option(min=1)] = 3,
-    gateway_count: Annotated[int, typer.Option(min=1)] = 1,
-    max_resident_versions: Annotated[int, typer.Option(help="Slots per host.")] = 3,
+    origin_count: Annotated[int, typer.Option(min=1, help="The number of origins.")] = 3,
+    gateway_count: Annotated[int, typer.Option(min=1, help="The number of gateways.")] = 1,
+    models: ModelsOption = None,
+    max_resident_versions: Annotated[int, typer.Option(help="Slots per host and model.")] = 3,
     archive_limit_bytes: Annotated[
         int | None,
         typer.Option(
             min=1,
-            help="Of each origin.",
+            help="The limit of each origin's archive.",
             show_default="together, half of the free space in $TMPDIR",
         ),
     ] = None,
     archive_url: NewArchiveUrlOption = None,
     engine: Annotated[str, typer.Option(help="The workers' engine.")] = "standin",
-    step_interval_seconds: Annotated[float, typer.Option(min=0)] = 0.0,
-    lease_seconds: Annotated[float, typer.Option(min=0)] = 60.0,
+    step_interval_seconds: Annotated[float, typer.Option(min=0, help="As for `worker`.")] = 0.0,
+    lease_seconds: Annotated[float, typer.Option(min=0, help="As for `init`.")] = 60.0,
     worker_arguments: Annotated[str, typer.Option(help="More options for each worker.")] = "",
     ip_address: Annotated[str, typer.Option(help="The IPv4 address to listen on.")] = "127.0.0.1",
     environment_file: Annotated[
@@ -96,6 +97,7 @@ def start_cluster(
         agent_count=agent_count,
         workers_per_agent=workers_per_agent,
         gateway_count=gateway_count,
+        models=models or (),
         init_arguments=("--lease-seconds", str(lease_seconds)),
         origin_arguments=("--archive-limit-bytes", str(archive_limit_bytes))
         if archive_limit_bytes
@@ -128,7 +130,10 @@ def start_cluster(
             ]
             print(json.dumps({"environment": variables, "processes": processes}), flush=True)
         else:
-            print(exports + USAGE.format(log_directory=cluster.log_directory), flush=True)
+            usage = USAGE.format(
+                log_directory=cluster.log_directory, memory_directory=cluster.memory_directory
+            )
+            print(exports + usage, flush=True)
         running = cluster.processes
         while True:
             time.sleep(0.5)
@@ -149,6 +154,7 @@ def _stop_servers(*groups: "list[ServerProcess]") -> None:
 
 USAGE = """
 # The cluster is running; Ctrl-C removes it. Logs: {log_directory}
+# The agents' directories are in {memory_directory}
 # Paste the lines above into another shell, then:
 #   weightcast publish PATH
 #   weightcast status

@@ -6,27 +6,27 @@ from typing import Annotated
 
 import typer
 
-from weightcast.cli.options import ArchiveUrlOption, JsonOption, OriginsOption
+from weightcast.cli.options import (
+    ArchiveUrlOption,
+    JsonOption,
+    ModelOption,
+    OriginsOption,
+    VersionArgument,
+    parse_version,
+)
 from weightcast.cli.progress import run_with_progress
-from weightcast.errors import ConfigurationError
-
-
-def parse_version(text: str) -> int | None:
-    if text == "latest":
-        return None
-    if not (text.isdecimal() and len(text) < 19):
-        raise ConfigurationError(f"VERSION={text!r} is neither a version number nor 'latest'")
-    return int(text)
+from weightcast.config import DEFAULT_MODEL
 
 
 def run_fetch(
-    version: Annotated[str, typer.Argument(help="A version number, or 'latest'.")],
+    version: VersionArgument,
     output_directory: Annotated[Path, typer.Argument(help="Created if missing; must be empty.")],
     overwrite: Annotated[
         bool,
         typer.Option("--overwrite", help="Accept a non-empty directory; replace same-named files."),
     ] = False,
     json_output: JsonOption = False,
+    model: ModelOption = DEFAULT_MODEL,
     origins: OriginsOption = None,
     archive_url: ArchiveUrlOption = None,
 ) -> None:
@@ -34,7 +34,7 @@ def run_fetch(
     from weightcast.archive.fetch import fetch_version
     from weightcast.config import load_config
 
-    config, number = load_config(origins), parse_version(version)
+    config, number = load_config(origins, model=model), parse_version(version)
     entry, manifest = run_with_progress(
         "Fetching",
         lambda on_progress: fetch_version(

@@ -14,11 +14,17 @@ def run_gateway(
     listen: ListenOption,
     origins: OriginsOption = None,
     advertise: AdvertiseOption = None,  # Accepted like every server's; nothing dials a gateway.
+    zone: Annotated[
+        str, typer.Option(help="Prefer the workers of agents with this --zone. Default: none.")
+    ] = RoutingLimits.zone,
     max_concurrent_requests: Annotated[
         int, typer.Option(min=1, help="Requests beyond this are refused with `overloaded`.")
     ] = RoutingLimits.max_concurrent_requests,
     worker_timeout_seconds: Annotated[
-        float, typer.Option(help="Requests leave a worker that is silent for this long.")
+        float,
+        typer.Option(
+            help="Requests leave a worker that is silent for this long; half if its host is too."
+        ),
     ] = RoutingLimits.worker_timeout_seconds,
     admission_timeout_seconds: Annotated[
         float, typer.Option(help="How long a new request waits while no worker admits it.")
@@ -57,6 +63,7 @@ def run_gateway(
         worker_timeout_seconds,
         admission_timeout_seconds,
         resume_timeout_seconds,
+        zone,
     )
     arguments = load_config(origins), listen, limits, drain_timeout_seconds
     run_service(

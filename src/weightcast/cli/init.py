@@ -8,7 +8,12 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from weightcast.cli.options import NewArchiveUrlOption, OriginsOption
+from weightcast.cli.options import (
+    HeadVersionsOption,
+    NewArchiveUrlOption,
+    OriginsOption,
+    parse_head_versions,
+)
 from weightcast.config import DEFAULT_MIN_LEASE_SECONDS, ClusterConfig, load_config
 from weightcast.errors import ConfigurationError
 
@@ -18,6 +23,7 @@ if TYPE_CHECKING:
 DEFAULT_LEASE_SECONDS = 60.0
 DEFAULT_MAX_PIN_SECONDS = 900.0
 PROGRESS_INTERVAL_SECONDS = 5.0
+_LIVE_NAMES = ("max_pin_seconds", "keep_every")
 
 
 def run_init(
@@ -45,6 +51,14 @@ def run_init(
             show_default=f"{DEFAULT_MAX_PIN_SECONDS:g}",
         ),
     ] = None,
+    keep_every: Annotated[
+        int | None,
+        typer.Option(
+            metavar="N",
+            help="Keep each version whose number is a multiple of N in the archive.",
+            show_default="0, which keeps none",
+        ),
+    ] = None,
     archive_url: NewArchiveUrlOption = None,
     timeout_seconds: Annotated[
         float, typer.Option(min=0, help="How long to wait for every origin.")
@@ -53,16 +67,27 @@ def run_init(
         bool,
         typer.Option(
             "--accept-data-loss",
-            help="Continue after a majority of the origins lost their data directories. "
-            "Published versions may be lost and their numbers reused.",
+            help="With an archive URL, continue after a majority of the origins lost their data "
+            "directories. Without one, run `weightcast restore` on a remaining directory.",
         ),
     ] = False,
+    next_version: Annotated[
+        int | None,
+        typer.Option(
+            min=1,
+            help="Declare that the storage of --archive-url has returned to a backup, and serve "
+            "its head under this number. It must be above every version that was ever published.",
+        ),
+    ] = None,
+    head_version: HeadVersionsOption = None,
 ) -> None:
-    """Create the manifest log, once per cluster. It never overwrites an existing log."""
+    """Create the manifest log, or complete a restore. It never overwrites an existing log."""
     import uvloop
 
     from weightcast.archive.objects.bucket import validate_archive_url
     from weightcast.log.entry import ClusterSettings
+    from weightcast.log.registry import check_keep_every
+    from weightcast.log.restore_entry import MAX_NEXT_VERSION
 
     given = {
         "lease_seconds": lease_seconds,
@@ -72,8 +97,19 @@ def run_init(
     for name, value in given.items():
         if value is not None and not 0 < value < math.inf:
             raise ConfigurationError(f"{name}={value:g} is not a finite number above 0")
+    if keep_every is not None:
+        check_keep_every(keep_every)
+    given["keep_every"] = keep_every
     if archive_url is not None:
         validate_archive_url(archive_url := archive_url.rstrip("/"))
+    if (head_versions := parse_head_versions(head_version)) and next_version is None:
+        raise ConfigurationError("--head-version needs --next-version")
+    if next_version is not None and archive_url is None:
+        raise ConfigurationError(
+            "--next-version needs --archive-url; without an archive URL, run `weightcast restore`"
+        )
+    if (next_version or 0) > MAX_NEXT_VERSION:
+        raise ConfigurationError(f"{next_version=} must be at most {MAX_NEXT_VERSION}")
     config = load_config(origins)
     proposed = ClusterSettings(
         cluster_id=secrets.token_hex(16),
@@ -82,13 +118,24 @@ def run_init(
         origin_count=len(config.require_origins()),
         min_lease_seconds=min_lease_seconds or DEFAULT_MIN_LEASE_SECONDS,
         archive_url=archive_url or "",
+        restored_version=next_version or 0,
+        keep_every=keep_every or 0,
     )
-    settings = uvloop.run(_initialize(config, proposed, accept_data_loss, timeout_seconds))
+    settings, is_restored = uvloop.run(
+        _initialize(config, proposed, head_versions, accept_data_loss, timeout_seconds)
+    )
+    if next_version not in (None, settings.restored_version):
+        raise ConfigurationError(
+            f"{next_version=} was not applied, because the origins already belong to a cluster: "
+            "start them on empty directories, and repeat the command"
+        )
     for name, value in given.items():
         if value is not None and value != getattr(settings, name):
             raise ConfigurationError(
                 f"the cluster is already initialized with {name}={getattr(settings, name):g}, "
                 f"which cannot be changed to {value:g}"
+                + f" here: run `weightcast config set {name} {value:g}`"
+                * (name in _LIVE_NAMES)
             )
     if archive_url not in (None, settings.archive_url):
         location = settings.archive_url or "the origins' disks"
@@ -96,13 +143,12 @@ def run_init(
             f"the cluster already keeps its archive on {location}, "
             f"which cannot be changed to {archive_url}"
         )
-    if accept_data_loss:
-        print(
-            "warning: versions that only the lost origins stored are gone; restart every agent",
-            file=sys.stderr,
-        )
+    is_new = settings.cluster_id == proposed.cluster_id
+    if archive_url and is_new and (max_pin_seconds or keep_every is not None):
+        uvloop.run(_override_settings(config, max_pin_seconds, keep_every, timeout_seconds))
+    outcome = "Initialized" if is_new else "Already initialized"
     print(
-        f"{'Initialized' if settings == proposed else 'Already initialized'}: "
+        f"{'Restored' if is_restored else outcome}: "
         f"cluster_id={settings.cluster_id} origin_count={settings.origin_count} "
         f"lease_seconds={settings.lease_seconds:g} max_pin_seconds={settings.max_pin_seconds:g} "
         f"min_lease_seconds={settings.min_lease_seconds:g}"
@@ -110,15 +156,41 @@ def run_init(
     )
 
 
+async def _override_settings(
+    config: ClusterConfig,
+    max_pin_seconds: float | None,
+    keep_every: int | None,
+    timeout_seconds: float,
+) -> None:
+    """The options of a new cluster replace what each model has inherited from the archive."""
+    from weightcast.catalog.client import read_catalog
+    from weightcast.log.client import LogClient
+    from weightcast.publisher.settings import commit_settings
+    from weightcast.transport.persistent import OriginConnections
+    from weightcast.transport.router import Role
+
+    async with OriginConnections(config, Role.PUBLISH) as origins:
+        catalog = await read_catalog(origins, timeout_seconds)
+    for model_config in (config.select_model(model.name) for model in catalog.models):
+        async with OriginConnections(model_config, Role.PUBLISH) as origins:
+            registry = await LogClient(origins).read_registry(timeout_seconds=timeout_seconds)
+        if registry.max_pin_seconds is not None or registry.keep_every is not None:
+            await commit_settings(model_config, max_pin_seconds, keep_every, timeout_seconds)
+
+
 async def _initialize(
     config: ClusterConfig,
     proposed: "ClusterSettings",
+    head_versions: dict[str, int],
     accept_data_loss: bool,
     timeout_seconds: float,
-) -> "ClusterSettings":
-    from weightcast.archive.objects.setup import prepare_storage, wait_for_claim
-    from weightcast.log.bootstrap import initialize_cluster, is_cluster_new
+) -> tuple["ClusterSettings", bool]:
+    """Return the settings, and whether a restore was completed."""
+    from weightcast.archive.objects.setup import declare_restore, prepare_storage, wait_for_claim
+    from weightcast.catalog.initialization import initialize_models
+    from weightcast.log.bootstrap import is_cluster_new
     from weightcast.log.driver import run_operation
+    from weightcast.log.initialization import run_initialization
     from weightcast.transport.persistent import OriginConnections
     from weightcast.transport.router import Role
 
@@ -135,11 +207,14 @@ async def _initialize(
         if bool(proposed.archive_url) and await run_operation(
             connections, is_cluster_new(len(connections)), description, timeout_seconds, report_wait
         ):
-            await prepare_storage(connections, proposed, timeout_seconds)
-        operation = initialize_cluster(proposed, accept_data_loss)
-        settings = await run_operation(
-            connections, operation, description, timeout_seconds, report_wait
+            proposed = await prepare_storage(connections, proposed, timeout_seconds)
+            if proposed.restored_version:
+                origin = next(iter(connections))
+                await declare_restore(origin, proposed, head_versions, timeout_seconds, report_wait)
+        settings, is_restored = await run_initialization(
+            connections, proposed, accept_data_loss, timeout_seconds, report_wait
         )
         if settings.archive_url:
             await wait_for_claim(connections, timeout_seconds)
-        return settings
+        await initialize_models(connections, timeout_seconds, report_wait)
+        return settings, is_restored or (settings == proposed and proposed.restored_version > 0)

@@ -25,28 +25,48 @@ COMMAND_PANELS = {
     "worker": "Servers",
     "gateway": "Servers",
     "vllm": "Servers",
+    "sglang": "Servers",
     "certificates": "Clients",
     "init": "Clients",
+    "sync": "Clients",
+    "restore": "Clients",
     "publish": "Clients",
     "rollback": "Clients",
     "revoke": "Clients",
+    "models": "Clients",
+    "tag": "Clients",
+    "untag": "Clients",
+    "tags": "Clients",
     "versions": "Clients",
     "fetch": "Clients",
     "status": "Clients",
+    "explain": "Clients",
+    "config": "Clients",
     "audit": "Clients",
 }
 
 
 def print_version(is_requested: bool) -> None:
     if is_requested:
-        print(f"weightcast {weightcast.__version__}")
+        from weightcast.transport import handshake, websocket
+        from weightcast.versions.layout import LAYOUT_FORMAT_VERSION
+
+        print(
+            f"weightcast {weightcast.__version__} (protocol {handshake.PROTOCOL_VERSION}, "
+            f"link protocol {websocket.PROTOCOL_VERSION}, agent layout {LAYOUT_FORMAT_VERSION})"
+        )
         raise typer.Exit
 
 
 def accept_global_options(
     version: Annotated[
         bool,
-        typer.Option("--version", callback=print_version, is_eager=True, help="Print the release."),
+        typer.Option(
+            "--version",
+            callback=print_version,
+            is_eager=True,
+            help="Print the release and its protocol versions.",
+        ),
     ] = False,
 ) -> None:
     """Versioned weight distribution from an RL learner to a fleet of rollout workers."""

@@ -3,7 +3,6 @@
 import contextlib
 import os
 import time
-from functools import partial
 from pathlib import Path
 from typing import Annotated
 
@@ -16,7 +15,7 @@ THREAD_JOIN_TIMEOUT_SECONDS = 1.0
 
 
 def _exit_after_join_timeout() -> None:
-    """The interpreter waits for every storage call. Abandoning one is as safe as a crash."""
+    """Python joins every thread. Abandoning a storage call is as safe as a crash."""
     time.sleep(THREAD_JOIN_TIMEOUT_SECONDS)
     os._exit(0)
 
@@ -38,6 +37,8 @@ def run_origin(
     ] = None,
 ) -> None:
     """Run one replica of the manifest log and the archive."""
+    import asyncio
+
     from weightcast.config import load_config, select_advertised_address
     from weightcast.origin.process import serve_origin
     from weightcast.system.heap import configure_server_heap
@@ -48,6 +49,10 @@ def run_origin(
     if address not in config.origins:
         address = select_advertised_address(listen, advertise)
     configure_server_heap()
-    run_service(partial(serve_origin, config, listen, address, data_directory, archive_limit_bytes))
-    with contextlib.suppress(ThreadLimitError):
-        start_daemon_thread(_exit_after_join_timeout, "exit-timeout")
+
+    async def serve(stop: asyncio.Event) -> None:
+        await serve_origin(config, listen, address, data_directory, archive_limit_bytes, stop)
+        with contextlib.suppress(ThreadLimitError):
+            start_daemon_thread(_exit_after_join_timeout, "exit-timeout")
+
+    run_service(serve)

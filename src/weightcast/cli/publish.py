@@ -10,9 +10,23 @@ from typing import Annotated, Any
 
 import typer
 
-from weightcast.cli.options import JsonOption, OriginsOption, parse_metadata
+from weightcast.cli.options import (
+    JsonOption,
+    ModelOption,
+    OriginsOption,
+    parse_metadata,
+    parse_version,
+)
 from weightcast.cli.progress import show_progress
+from weightcast.config import DEFAULT_MODEL, check_model_name
 from weightcast.errors import ConfigurationError
+
+
+def _parse_base(text: str) -> tuple[str, int | str]:
+    model, _, version = text.partition(":")
+    if not (model and version):
+        raise ConfigurationError(f"--base {text!r:.200} is not MODEL:VERSION, such as default:1")
+    return check_model_name(model), parse_version(version)
 
 
 def run_publish(
@@ -51,7 +65,12 @@ def run_publish(
     ] = None,
     keep_dtype: Annotated[
         list[str] | None,
-        typer.Option(metavar="PATTERN", help="Do not cast the matching tensors. Repeatable."),
+        typer.Option(
+            metavar="PATTERN", help="Neither cast nor quantize the matching tensors. Repeatable."
+        ),
+    ] = None,
+    quantization: Annotated[
+        str | None, typer.Option(help="Publish a checkpoint in fp8-block or int8-channel format.")
     ] = None,
     partition_count: Annotated[
         int, typer.Option(min=1, help="Spread the tensors over this many hosts of each replica.")
@@ -70,11 +89,17 @@ def run_publish(
         str, typer.Option(metavar="NAME", help="The file that marks a checkpoint as complete.")
     ] = "STABLE",
     json_output: JsonOption = False,
+    model: ModelOption = DEFAULT_MODEL,
+    base: Annotated[
+        str | None,
+        typer.Option(metavar="MODEL:VERSION", help="Publish a LoRA adapter of this version."),
+    ] = None,
     origins: OriginsOption = None,
 ) -> None:
     """Publish a file or directory as the next version, taking over from any older publisher."""
     from weightcast.cli.publish_dry_run import print_selected_files
     from weightcast.config import load_config
+    from weightcast.format.model_files import BASE_MODEL_NAME
     from weightcast.publisher.request import PublishedVersion
     from weightcast.system.diagnostics import configure_logging
     from weightcast.tensors.cast import TensorCast
@@ -88,6 +113,7 @@ def run_publish(
     )
 
     given_metadata = parse_metadata(metadata or [])
+    base_version = None if base is None else _parse_base(base)
     if not path:  # An unset shell variable must not publish the working directory.
         raise ConfigurationError("PATH is empty")
     if watch and request_id is not None:
@@ -96,8 +122,10 @@ def run_publish(
         raise ConfigurationError("--dry-run takes one checkpoint's directory; omit --watch")
     if watch and marker and not Path(marker).is_absolute():
         exclude = [*(exclude or []), glob.escape(marker)]
+    if base is not None and dry_run:  # As a publish does.
+        exclude = [*(exclude or []), BASE_MODEL_NAME]
     patterns = FilePatterns.from_arguments(include, exclude)
-    cast = TensorCast.from_arguments(dtype, keep_dtype)
+    cast = TensorCast.from_arguments(dtype, keep_dtype, quantization)
     if dry_run:
         print_selected_files(path, patterns, cast, partition_count, json_output=json_output)
         return
@@ -109,6 +137,7 @@ def run_publish(
             return publisher.publish(
                 path,
                 metadata=metadata | given_metadata,
+                base=base_version,
                 allow_schema_change=allow_schema_change,
                 timeout_seconds=timeout_seconds,
                 request_id=request_id,
@@ -118,12 +147,18 @@ def run_publish(
                 keep_dtype=keep_dtype,
             )
 
-    with WatchPublisher(origins, preallocate=watch, partition_count=partition_count) as publisher:
+    with WatchPublisher(
+        origins,
+        model=model,
+        preallocate=watch,
+        partition_count=partition_count,
+        quantization=quantization,
+    ) as publisher:
         results: Iterable[PublishedVersion]
         if watch:
             configure_logging()
             signal.signal(signal.SIGTERM, lambda *_: sys.exit(0))
-            config = load_config(origins)
+            config = load_config(origins, model=model)
             queue = CheckpointQueue(
                 Path(path), marker, patterns, lambda: read_head_request_id(config)
             )

@@ -14,6 +14,10 @@ def run_status(
         bool,
         typer.Option("--watch", help="Refresh every second; with --json, print a line each time."),
     ] = False,
+    model: Annotated[
+        str | None,
+        typer.Option(metavar="NAME", help="Show this model in detail.", show_default="all models"),
+    ] = None,
     origins: OriginsOption = None,
 ) -> None:
     """Show the fleet: versions served, lag, pins, memory, hand-offs and aborts."""
@@ -23,4 +27,7 @@ def run_status(
     from weightcast.config import load_config
 
     with contextlib.suppress(KeyboardInterrupt) if watch else contextlib.nullcontext():
-        uvloop.run(show_status(load_config(origins), json_output=json_output, watch=watch))
+        config = load_config(origins, model=model)
+        uvloop.run(
+            show_status(config, json_output=json_output, watch=watch, lists_models=model is None)
+        )

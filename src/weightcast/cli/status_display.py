@@ -15,9 +15,16 @@ from rich.live import Live
 from rich.table import Table
 from rich.text import Text
 
-from weightcast.config import ClusterConfig
+from weightcast.config import DEFAULT_MODEL, ClusterConfig
 from weightcast.errors import WeightcastError
-from weightcast.fleet.status import FleetStatus, HostStatus, read_fleet_status
+from weightcast.fleet.model_status import read_cluster_status
+from weightcast.fleet.status import (
+    FailureStatus,
+    FleetStatus,
+    HostStatus,
+    ModelStatus,
+    read_fleet_status,
+)
 from weightcast.system.diagnostics import escape_unprintable
 from weightcast.transport.persistent import OriginConnections
 from weightcast.transport.router import Role
@@ -29,7 +36,9 @@ MAX_LISTED_ADDRESS_COUNT = 3
 MAX_FAILURE_ROW_COUNT = 3
 
 
-async def show_status(config: ClusterConfig, *, json_output: bool, watch: bool) -> None:
+async def show_status(
+    config: ClusterConfig, *, json_output: bool, watch: bool, lists_models: bool = False
+) -> None:
     """Print the status once, or until cancelled. Only a failure of the first read raises."""
     console = Console()
     is_live = watch and console.is_terminal and not json_output
@@ -39,7 +48,7 @@ async def show_status(config: ClusterConfig, *, json_output: bool, watch: bool) 
         live = stack.enter_context(Live(console=console, auto_refresh=False)) if is_live else None
         while True:
             try:
-                status = await read_fleet_status(origins)
+                status = await (read_cluster_status if lists_models else read_fleet_status)(origins)
             except WeightcastError as error:
                 if not samples:
                     raise
@@ -85,6 +94,9 @@ def render_status(
     status: FleetStatus, steps_per_second: float | None = None, row_count: int = MAX_ROW_COUNT
 ) -> RenderableType:
     parts: list[RenderableType] = [_render_summary(status, steps_per_second, row_count)]
+    if status.models:
+        parts += ["", _render_models(status.models, row_count)]
+        return Group(*parts)
     if status.versions:
         parts += ["", _render_versions(status, row_count)]
     if status.hosts:
@@ -101,7 +113,11 @@ def _render_summary(status: FleetStatus, steps_per_second: float | None, row_cou
     def add_row(label: str, value: str, style: str = "") -> None:
         grid.add_row(label, Text(escape_unprintable(value), style=style))
 
-    if not status.is_initialized:
+    if status.model != DEFAULT_MODEL:
+        add_row("Model", status.model)
+    if status.models:
+        add_row("Models", f"{len(status.models):,}; `weightcast status --model NAME` has details")
+    elif not status.is_initialized:
         add_row("Head", "the cluster is not initialized: run `weightcast init`", "yellow")
     elif not status.head_version:
         add_row("Head", "no version is published")
@@ -113,11 +129,12 @@ def _render_summary(status: FleetStatus, steps_per_second: float | None, row_cou
     ):
         add_row("Publish", lease_wait, "yellow")
     failure_count = min(row_count, MAX_FAILURE_ROW_COUNT)
-    for failure in status.failures[:failure_count]:
+    failures = _list_model_failures(status.models) if status.models else status.failures
+    for failure in failures[:failure_count]:
         other_count = len(failure.reporters) - 1
         reporters = failure.reporters[0] + f" and {other_count:,} more" * bool(other_count)
         add_row("Failing", f"{reporters}: {failure.error}", "red")
-    if (hidden_count := len(status.failures) - failure_count) > 0:
+    if (hidden_count := len(failures) - failure_count) > 0:
         add_row("", f"{hidden_count:,} other errors are in --json", "red")
     unready_origins = [origin for origin in status.origins if origin.state != "ready"]
     ready_count = len(status.origins) - len(unready_origins)
@@ -125,6 +142,8 @@ def _render_summary(status: FleetStatus, steps_per_second: float | None, row_cou
     for origin in unready_origins:
         description = f"{origin.address} {origin.state}" + f": {origin.error}" * bool(origin.error)
         add_row("", description, "yellow" if origin.state == "starting" else "red")
+    if status.models:
+        return grid
     add_row("Hosts", f"{totals.host_count:,}, {totals.admitting_host_count:,} admitting")
     if totals.refusing_host_counts:
         add_row("Refusing", _format_counts(totals.refusing_host_counts), "yellow")
@@ -147,6 +166,8 @@ def _render_summary(status: FleetStatus, steps_per_second: float | None, row_cou
         * bool(totals.keeping_worker_count),
         "" if totals.admitting_worker_count or not totals.worker_count else "red",
     )
+    if totals.own_engine_count:
+        add_row("Own engines", f"{totals.own_engine_count:,}")
     add_row(
         "Requests",
         f"{totals.active_count:,} running of {totals.capacity:,}, "
@@ -160,11 +181,57 @@ def _render_summary(status: FleetStatus, steps_per_second: float | None, row_cou
     return grid
 
 
+def _list_model_failures(models: list[ModelStatus]) -> list[FailureStatus]:
+    return [FailureStatus(m.error, [f"model {m.name}"]) for m in models if m.error] + [
+        FailureStatus(failure.error, [f"model {model.name}, {item}" for item in failure.reporters])
+        for model in models
+        for failure in model.failures
+    ]
+
+
+def _render_models(models: list[ModelStatus], row_count: int) -> Table:
+    has_own_engines = any(model.totals and model.totals.own_engine_count for model in models)
+    table = _create_table(
+        ["Model", "Version", "Lag", "Hosts", "Workers", "Admitting"]
+        + ["Engines"] * has_own_engines
+        + ["Requests", "Memory", "Base"]
+    )
+    table.columns[0].justify = table.columns[-1].justify = "left"
+
+    def has_problem(model: ModelStatus) -> bool:
+        is_refusing = model.totals is not None and bool(model.totals.refusing_host_counts)
+        return is_refusing or bool(model.error or model.failures)
+
+    def rank_model(model: ModelStatus) -> tuple[bool, int]:
+        return not has_problem(model), -model.totals.host_count if model.totals else 1
+
+    for model in sorted(models, key=rank_model)[:row_count]:
+        cells = ["-"] * (6 + has_own_engines)
+        if (totals := model.totals) is not None:
+            counts = (
+                totals.max_lag,
+                totals.host_count,
+                totals.worker_count,
+                totals.admitting_worker_count,
+                *[totals.own_engine_count] * has_own_engines,
+                totals.active_count,
+            )
+            cells = [*(f"{count:,}" for count in counts), decimal(totals.resident_bytes)]
+        cells = [model.name, str(model.head_version or "-"), *cells, model.base_model]
+        style = "yellow" if has_problem(model) else ""
+        table.add_row(*(Text(escape_unprintable(cell)) for cell in cells), style=style)
+    if (hidden_count := len(models) - row_count) > 0:
+        table.caption = f"Failing and large fleets first; {hidden_count:,} more in --json"
+    return table
+
+
 def _render_versions(status: FleetStatus, row_count: int) -> Table:
     has_keepers = bool(status.totals.keeping_worker_count)
+    has_own_engines = bool(status.totals.own_engine_count)
     table = _create_table(
         ["Version", "Lag", "Workers", "Hosts", "Retaining", "Evicting", "Pins", "Sessions"]
         + ["Keepers"] * has_keepers
+        + ["Engines"] * has_own_engines
     )
     for row in reversed(status.versions[-row_count:]):
         counts = (
@@ -176,6 +243,7 @@ def _render_versions(status: FleetStatus, row_count: int) -> Table:
             row.pin_count,
             row.session_count,
             *[row.keeping_worker_count] * has_keepers,
+            *[row.own_engine_count] * has_own_engines,
         )
         table.add_row(str(row.version), *(f"{count:,}" for count in counts))
     if (hidden_count := len(status.versions) - row_count) > 0:

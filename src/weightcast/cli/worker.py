@@ -7,7 +7,15 @@ from typing import Annotated, Any
 
 import typer
 
-from weightcast.cli.options import MAX_OPTION_VALUE, AdvertiseOption, ListenOption, OriginsOption
+from weightcast.cli.options import (
+    MAX_OPTION_VALUE,
+    AdvertiseOption,
+    ListenOption,
+    ModelsOption,
+    OriginsOption,
+)
+from weightcast.config import DEFAULT_MODEL
+from weightcast.errors import ConfigurationError
 
 
 def _create_server_option(description: str, *names: str, **settings: Any) -> Any:
@@ -19,7 +27,11 @@ def run_worker(
     agent_directory: Annotated[
         Path, typer.Option(metavar="DIRECTORY", help="The data directory of this host's agent.")
     ],
+    models: ModelsOption = None,
     engine: Annotated[str, typer.Option(help="standin, transformers or external.")] = "standin",
+    device: Annotated[
+        str, typer.Option(help="Transformers engine: cpu, or a GPU such as cuda:0.")
+    ] = "cpu",
     step_interval_seconds: Annotated[
         float, typer.Option(min=0, help="Stand-in engine: minimum time between a request's steps.")
     ] = 0.0,
@@ -39,12 +51,16 @@ def run_worker(
         int | None,
         typer.Option(min=1, help="Versions that the engine holds. With 1, it reloads in place."),
     ] = None,
+    max_loaded_adapters: Annotated[
+        int,
+        typer.Option(min=1, max=1024, help="Adapters that the engine holds. Others take turns."),
+    ] = 16,
     reload_drain_seconds: Annotated[
         float, typer.Option(min=0, help="How long requests that cannot move may delay a reload.")
     ] = 10.0,
     reload_deadline_seconds: Annotated[
         float,
-        typer.Option(help="Reload in place within this time of a publish, even without a permit."),
+        typer.Option(help="Reload in place within this time of a publish, even without a plan."),
     ] = 30.0,
     max_concurrent_requests: Annotated[
         int,
@@ -84,13 +100,7 @@ def run_worker(
             metavar="PATTERN",
         ),
     ] = None,
-    allow_unverified_reload: Annotated[
-        bool,
-        _create_server_option(
-            "Reload weights that cannot be verified. An output may then mix versions.",
-            "--allow-unverified-reload",
-        ),
-    ] = False,
+    allow_unverified_reload: Annotated[bool, typer.Option(hidden=True)] = False,
     reload_stagger_seconds: Annotated[float | None, typer.Option(hidden=True)] = None,
     reload_group: Annotated[str | None, typer.Option(hidden=True)] = None,
     advertise: AdvertiseOption = None,
@@ -103,6 +113,12 @@ def run_worker(
     from weightcast.worker.executor import Executor
     from weightcast.worker.process import serve_worker
 
+    models = models or [DEFAULT_MODEL]
+    if len(models) > 1 and engine == "external":
+        raise ConfigurationError(
+            f"--engine external serves one model, but --model names {', '.join(models)}: run one "
+            "worker and one server for each"
+        )
     config = load_config(origins)
     address = select_advertised_address(listen, advertise)
     options = EngineOptions(
@@ -111,6 +127,8 @@ def run_worker(
         load_seconds=load_seconds,
         prefill_seconds_per_token=prefill_seconds_per_token,
         max_loaded_versions=max_loaded_versions,
+        max_loaded_adapters=max_loaded_adapters,
+        device=device,
         drain_seconds=reload_drain_seconds,
         server=ServerOptions(
             server_type=server_type,
@@ -120,22 +138,25 @@ def run_worker(
             timeout_seconds=server_timeout_seconds,
             load_timeout_seconds=load_timeout_seconds,
             ignored_weights=tuple(ignore_weights or ()),
-            allows_unverified_reload=allow_unverified_reload,
         ),
     )
 
     async def serve(stop: asyncio.Event) -> None:
         if (reload_stagger_seconds, reload_group) != (None, None):
             logging.getLogger(__name__).warning(
-                "--reload-stagger-seconds and --reload-group are ignored: the planner decides both"
+                "--reload-stagger-seconds and --reload-group are ignored: the plan decides both"
             )
-        executor = Executor(
-            agent_directory,
-            create_engine(engine, options),
-            address,
-            max_concurrent_requests,
-            reload_deadline_seconds,
-        )
-        await serve_worker(config, listen, executor, drain_timeout_seconds, stop)
+        executors = [
+            Executor(
+                agent_directory,
+                create_engine(engine, options),
+                address,
+                max_concurrent_requests,
+                reload_deadline_seconds,
+                model,
+            )
+            for model in models
+        ]
+        await serve_worker(config, listen, executors, drain_timeout_seconds, stop)
 
     run_service(serve)

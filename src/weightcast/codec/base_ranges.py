@@ -7,26 +7,19 @@ import numpy
 from weightcast.config import KIB
 from weightcast.format.manifest import ChunkRange, Manifest, RangeReader
 from weightcast.format.version_data import VersionData
-from weightcast.system.heap import allocate_buffer
 
 MIN_LENGTH_TO_RELEASE_GIL = 64 * KIB
 
 
 def copy_bytes(destination: memoryview, source: memoryview) -> None:
-    """Copy between buffers of equal length, without holding the GIL if they are large."""
+    """Copy between buffers of equal length, without holding the GIL if they are large.
+
+    It costs nothing if both are the same memory.
+    """
     if len(source) < MIN_LENGTH_TO_RELEASE_GIL:
         destination[:] = source
     else:
         numpy.frombuffer(destination, numpy.uint8)[:] = numpy.frombuffer(source, numpy.uint8)
-
-
-def read_base_range(manifest: Manifest, byte_range: ChunkRange, base: VersionData) -> memoryview:
-    """Return the bytes of `base` that correspond to `byte_range` of the version `manifest`."""
-    if manifest.base_extents is None:
-        return base.get_range(byte_range)
-    output = allocate_buffer(byte_range.length)
-    copy_base_range(manifest, byte_range, create_range_reader(base), output)
-    return output
 
 
 def create_range_reader(data: VersionData) -> RangeReader:

@@ -8,7 +8,7 @@ import contextlib
 import struct
 import threading
 from bisect import bisect_left
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from functools import partial
 from typing import Any
 
@@ -57,6 +57,10 @@ class PayloadReader:
     def is_at_end(self) -> bool:
         return not self._remaining
 
+    @property
+    def remaining_length(self) -> int:
+        return len(self._remaining)
+
     def read_bytes(self, length: int) -> memoryview:
         if length > len(self._remaining):
             raise ChecksumMismatchError(
@@ -64,6 +68,15 @@ class PayloadReader:
             )
         content, self._remaining = self._remaining[:length], self._remaining[length:]
         return content
+
+    def read_stored_planes(self, plane_count: int) -> list[memoryview]:
+        planes, remaining, end = [], self._remaining, 0
+        for _ in range(plane_count):
+            start = end + _LENGTH.size
+            end = start + int.from_bytes(remaining[end:start], "little")
+            planes.append(remaining[start:end])
+        self.read_bytes(end)
+        return planes
 
 
 def encode_planes(values: NDArray[Any], plane_count: int) -> list[bytes | memoryview]:
@@ -85,11 +98,17 @@ def compress_planes(planes: list[memoryview]) -> list[bytes | memoryview]:
 
 
 def decompress_planes(planes: list[tuple[memoryview, int]]) -> list[memoryview]:
-    """Decode whole planes, each given as stored and with its length."""
+    """Decode whole planes, each given as stored and with its length.
+
+    It refuses every frame that `PlaneDecoder` does, because publishers prove payloads with it.
+    """
     frames = [(plane, length) for plane, length in planes if len(plane) != length]
     with _convert_zstd_errors():
         for frame, length in frames:
             _check_frame_length(frame, length)
+            window_size = zstandard.get_frame_parameters(frame).window_size
+            if length > BATCH_LENGTH and window_size != 1 << _WINDOW_LOG:  # Only streams use it.
+                raise ChecksumMismatchError(f"a plane's frame has the invalid {window_size=}")
         outputs = _process_buffers(
             _contexts.decompressor, "decompress", [item for item, _ in frames]
         )
@@ -109,24 +128,25 @@ class PlaneDecoder:
     """Decodes the `value_count` values that `encode_planes` encoded, in consecutive batches."""
 
     def __init__(self, reader: PayloadReader, plane_count: int, value_count: int) -> None:
-        self._planes = [_open_plane(reader, value_count) for _ in range(plane_count)]
+        stored_planes = reader.read_stored_planes(plane_count)
+        self._planes = [_open_plane(stored, value_count) for stored in stored_planes]
 
     def read_values(self, output: NDArray[Any]) -> None:
         for start in range(0, len(output), BATCH_LENGTH):
             batch = output[start : start + BATCH_LENGTH]
-            planes = [numpy.frombuffer(read(len(batch)), numpy.uint8) for read in self._planes]
-            # Widening and shifting are vectorized; strided byte stores are not.
-            high_part = planes.pop()
-            if not planes:
-                numpy.copyto(batch, high_part)
-            for plane in reversed(planes):
-                numpy.left_shift(high_part, 8, out=batch, dtype=batch.dtype)
-                high_part = numpy.bitwise_or(batch, plane, out=batch)
+            join_planes([read(len(batch)) for read in self._planes], batch)
 
 
-def skip_planes(reader: PayloadReader, plane_count: int) -> None:
-    for _ in range(plane_count):
-        read_stored_plane(reader)
+def join_planes(contents: Sequence[bytes | memoryview], output: NDArray[Any]) -> None:
+    """The inverse of `split_planes`."""
+    planes = [numpy.frombuffer(content, numpy.uint8) for content in contents]
+    # Widening and shifting are vectorized; strided byte stores are not.
+    high_part = planes.pop()
+    if not planes:
+        numpy.copyto(output, high_part)
+    for plane in reversed(planes):
+        numpy.left_shift(high_part, 8, out=output, dtype=output.dtype)
+        high_part = numpy.bitwise_or(output, plane, out=output)
 
 
 def sample_values(values: NDArray[Any]) -> NDArray[Any]:
@@ -155,13 +175,8 @@ def _is_compressible(plane: memoryview) -> bool:
     )
 
 
-def read_stored_plane(reader: PayloadReader) -> memoryview:
-    return reader.read_bytes(*_LENGTH.unpack(reader.read_bytes(_LENGTH.size)))
-
-
-def _open_plane(reader: PayloadReader, length: int) -> Callable[[int], bytes | memoryview]:
+def _open_plane(stored: memoryview, length: int) -> Callable[[int], bytes | memoryview]:
     """Return a function that returns the given number of the plane's next bytes."""
-    stored = read_stored_plane(reader)
     if len(stored) == length:
         return PayloadReader(stored).read_bytes
     with _convert_zstd_errors():

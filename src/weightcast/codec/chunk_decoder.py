@@ -3,38 +3,40 @@
 import numpy
 from xxhash import xxh3_128_digest
 
-from weightcast.codec import delta_decoder
 from weightcast.codec.base_ranges import copy_base_range, copy_bytes, create_range_reader
 from weightcast.codec.byte_planes import (
     VALUE_TYPES,
     PayloadReader,
     PlaneDecoder,
 )
-from weightcast.config import KIB, MIB
+from weightcast.codec.delta_decoder import ContentHashes, apply_delta, patch_and_hash, patch_by_leaf
+from weightcast.config import MIB
 from weightcast.errors import ChecksumMismatchError
+from weightcast.format.digest import hash_chunk
 from weightcast.format.encoding import EncodedChunk, Encoding
 from weightcast.format.version_data import VersionData
 from weightcast.kernels.loader import get_kernels, start_loading_kernels
-from weightcast.system.parallel import MAX_THREAD_COUNT, get_thread_count
+from weightcast.system.parallel import get_thread_count
 
-# One thread needs the least CPU time, with blocks that fit the L2 cache beside their base. Several
-# take whole chunks, because each block hands the GIL over. See journal/data-path.md.
-_MAX_SIZE_FOR_ONE_THREAD = 384 * MIB
+_MIN_SIZE_FOR_KERNELS = 128 * MIB  # They save 40% of the CPU time, and compile for a second.
+# With numpy, one thread needs the least CPU time, with leaves that fit the L2 cache beside their
+# base. Several take whole chunks, because each leaf hands the GIL over. See journal/data-path.md.
+_MAX_SIZE_FOR_ONE_NUMPY_DECODER = 384 * MIB
 _MAX_NUMPY_DECODER_COUNT = 6
-_SERIAL_BLOCK_SIZE = 256 * KIB
 
 
 def prepare_decoders(version_size: int) -> None:
     """Start compiling the kernels if they are worth their memory."""
-    if version_size > _MAX_SIZE_FOR_ONE_THREAD:
+    if version_size >= _MIN_SIZE_FOR_KERNELS:
         start_loading_kernels()
 
 
-def get_decoder_count(version_size: int) -> int:
-    """Return how many threads should rebuild a version."""
-    is_small = version_size <= _MAX_SIZE_FOR_ONE_THREAD
-    max_count = MAX_THREAD_COUNT if get_kernels() else _MAX_NUMPY_DECODER_COUNT
-    return 1 if is_small else min(get_thread_count(), max_count)
+def get_decoder_count(version_size: int, is_sparse: bool) -> int:
+    """Return how many threads should rebuild a version. Only deltas decode in the kernels."""
+    is_small = version_size <= _MAX_SIZE_FOR_ONE_NUMPY_DECODER
+    if version_size >= _MIN_SIZE_FOR_KERNELS and (is_sparse or not is_small) and get_kernels():
+        return get_thread_count()
+    return 1 if is_small else min(get_thread_count(), _MAX_NUMPY_DECODER_COUNT)
 
 
 def decode_payload(chunk: EncodedChunk, content: memoryview) -> None:
@@ -45,7 +47,7 @@ def decode_payload(chunk: EncodedChunk, content: memoryview) -> None:
     elif chunk.encoding == Encoding.COMPRESSED:
         _decompress_chunk(reader, content)
     else:
-        delta_decoder.apply_delta(reader, content)
+        apply_delta(reader, content)
     if not reader.is_at_end:
         raise ChecksumMismatchError(f"a payload of {len(chunk.payload)} bytes has trailing bytes")
 
@@ -67,23 +69,27 @@ def decode_chunk(
     decode_payload(chunk, content)
 
 
-def decode_and_checksum_chunk(
+def decode_and_hash_chunk(
     chunk: EncodedChunk, target: VersionData, index: int, base: VersionData | None
-) -> bytes:
-    """Do what `decode_chunk` does, and return the XXH3-128 of the content that it wrote."""
-    content = target.get_chunk(index)
+) -> ContentHashes:
+    """Do what `decode_chunk` does, and return the hashes of the content that it wrote.
+
+    A sparse delta takes one pass over the memory.
+    """
+    content, payload = target.get_chunk(index), chunk.payload
     if (
         chunk.encoding == Encoding.DELTA
         and base is not None
-        and base.files is not target.files
         and target.manifest.base_extents is None
     ):
         base_content = base.get_range(target.layout.locate_chunk(index))
-        is_serial = get_decoder_count(target.size) == 1
-        block_size = _SERIAL_BLOCK_SIZE if is_serial else len(content)
-        return delta_decoder.rebuild_content(chunk.payload, base_content, content, block_size)
+        if hashes := patch_and_hash(payload, base_content, content):
+            return hashes
+        is_serial = get_decoder_count(target.size, target.manifest.is_sparse) == 1
+        if is_serial and (hashes := patch_by_leaf(payload, base_content, content)):
+            return hashes
     decode_chunk(chunk, target, index, base)
-    return xxh3_128_digest(content)
+    return ContentHashes(hash_chunk(content), xxh3_128_digest(content))
 
 
 def _decompress_chunk(reader: PayloadReader, content: memoryview) -> None:

@@ -1,6 +1,7 @@
 """Finds the words that differ between two buffers, and writes them as patches."""
 
 from itertools import groupby, islice
+from typing import Any
 
 import numpy
 from numpy.typing import NDArray
@@ -119,12 +120,17 @@ def _find_changed_groups(words: Words, base_words: Words) -> tuple[NDArray[numpy
 def _encode_sparse_patch(
     content: memoryview, offset: int, indexes: NDArray[numpy.intp], differences: Words
 ) -> bytes:
+    changes = split_changes(indexes, differences)
+    return encode_changes(changes, offset, len(content)) + split_words(content)[1]
+
+
+def split_changes(indexes: NDArray[Any], differences: Words) -> Changes:
+    """`indexes` are those of the changed words, in ascending order."""
     gaps = numpy.empty(len(indexes), numpy.uint32)
     gaps[:1] = indexes[:1]
     numpy.subtract(indexes[1:], indexes[:-1], out=gaps[1:], casting="unsafe")
     gap_plane_count = max(1, (int(gaps.max(initial=0)).bit_length() + 7) // 8)
-    changes = Changes(split_planes(gaps, gap_plane_count), split_planes(differences + BIAS, 2))
-    return encode_changes(changes, offset, len(content)) + split_words(content)[1]
+    return Changes(split_planes(gaps, gap_plane_count), split_planes(differences + BIAS, 2))
 
 
 def encode_all_changes(chunks: list[tuple[Changes, int]]) -> list[bytes]:

@@ -8,9 +8,13 @@ engine calls a sink only on that loop.
 import asyncio
 from abc import ABC, abstractmethod
 from collections.abc import Callable, Sequence
+from pathlib import Path
 from typing import TYPE_CHECKING, Any, NamedTuple, Protocol
 
 import msgspec
+
+from weightcast.errors import InvalidRequestError
+from weightcast.format.version_key import VersionReference
 
 if TYPE_CHECKING:
     from weightcast.versions.pin import VersionPin
@@ -36,8 +40,24 @@ class GenerationRequest(msgspec.Struct, frozen=True):
     created_unix_seconds: int = 0
     group_id: str = ""  # Shared by the samples of one prompt, which need only one prefill.
     needs_prompt_details: bool = False
-    is_evaluation: bool = False  # It has named its version, which the planner ranks last.
+    is_evaluation: bool = False  # It has named its version, which the allocator ranks last.
     needs_admission: bool = False  # It is new work, although a gateway has set its `version`.
+    adapter: VersionReference | None = None  # `version` is then its base.
+
+
+class Adapter(NamedTuple):
+    """One verified version of a LoRA adapter. Engines identify it by `digest` alone."""
+
+    model: str
+    version: int
+    digest: str
+    # Has PEFT's files. They are never rewritten, and are removed only when no request uses them.
+    directory: Path
+
+    def create_load_error(self, cause: object) -> InvalidRequestError:
+        return InvalidRequestError(
+            f"cannot load the adapter model={self.model!r} version={self.version}: {cause}"
+        )
 
 
 class PromptDetails(msgspec.Struct, frozen=True, array_like=True):
@@ -61,8 +81,10 @@ class GenerationSink(Protocol):
         top_logprobs: Sequence[TopLogprobs] = (),
     ) -> None: ...
 
-    def finish(self, finish_reason: str, prompt_token_count: int) -> None:
-        """`finish_reason` is `length` or `stop`."""
+    def finish(
+        self, finish_reason: str, prompt_token_count: int, routed_experts: bytes = b""
+    ) -> None:
+        """`finish_reason` is `length` or `stop`. `routed_experts` is empty or a `.npy` file."""
 
     def abort(self, code: str, message: str) -> None: ...
 
@@ -77,8 +99,9 @@ class Output(NamedTuple):
     inexactness: str = ""  # Why a correct output of the recorded engine may differ from this one.
 
 
-Recomputer = Callable[[GenerationRequest], Output]
-"""Computes a request's whole output from one version, ignoring `token_ids`. Audits use it."""
+class Recomputer(Protocol):
+    def __call__(self, request: GenerationRequest, adapter: Adapter | None = None) -> Output:
+        """Compute the whole output from one version, ignoring `token_ids`. Audits use it."""
 
 
 class Model(ABC):
@@ -86,6 +109,8 @@ class Model(ABC):
 
     # Everything besides the weights and the request that determines an output. Includes "engine".
     parameters: dict[str, Any]
+    # Increase it for tokens that a sink gets only later, so that they are not a stall.
+    withheld_token_count: int = 0
 
     async def load(self) -> None:  # noqa: B027
         """Return once the engine verifiably serves this version. May be cancelled."""
@@ -96,6 +121,16 @@ class Model(ABC):
 
         Raises InvalidRequestError if the engine cannot run `request`.
         """
+
+    def start_with_adapter(
+        self, request: GenerationRequest, sink: GenerationSink, adapter: Adapter
+    ) -> Callable[[], None]:
+        """Like `start`, with `adapter` applied to this version. The engine loads it on demand.
+
+        An adapter that cannot be loaded fails only its own requests, with `create_load_error`,
+        which is raised or passed to `sink.abort`.
+        """
+        raise adapter.create_load_error("the worker's engine does not support adapters")
 
     def can_resume(self, request: GenerationRequest) -> bool:
         """Return False if `request`, which has started, depends on state that cannot move."""
@@ -114,12 +149,14 @@ class Engine(ABC):
     # True: new requests stay on the previous version until `load` has returned.
     has_slow_load: bool = False
     # At the limit, the oldest model's requests are handed off before a newer version is opened.
-    # With 1, the fleet's planner decides when. None: the host's slots are the only limit.
+    # With 1, the fleet's allocator decides when. None: the host's slots are the only limit.
     max_loaded_versions: int | None = None
     # True: once `load` has returned, a model reads no file, so its version needs no slot.
     copies_weights: bool = False
+    has_preparation: bool = False  # With one version: `prepare_version` precedes a reload.
     handoff_window_seconds: float = 5.0  # Requests that cannot move are aborted after it.
     load_timeout_seconds: float = 600.0
+    characters_per_token: int = 4  # Of a text prompt, to estimate the cost of a hand-off.
     # Increase it for work that yields no token, such as a replay, so that it is not a stall.
     progress_count: int = 0
     # In a replica, what steps have read from this host's partition.
@@ -130,8 +167,12 @@ class Engine(ABC):
     def open_model(self, pin: "VersionPin") -> Model:
         """Return quickly. The executor holds `pin` until `Model.close` has returned."""
 
-    def prepare_version(self, pin_version: Callable[[], "VersionPin"]) -> None:  # noqa: B027
-        """Called while a version waits for a reload permit. Return quickly."""
+    def prepare_version(self, pin: "VersionPin") -> asyncio.Future[None]:
+        """Start the part of the next load that can run during requests. The engine owns `pin`.
+
+        The worker serves until the result is done, also by a failure, or until its deadline.
+        """
+        raise NotImplementedError
 
     def release_files(self) -> None:  # noqa: B027
         """Release the engine's own pins. Called while it keeps an old version."""

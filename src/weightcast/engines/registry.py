@@ -12,10 +12,11 @@ from weightcast.errors import ConfigurationError
 # Each module defines create_engine(options). All but "external" define open_recomputer.
 ENGINE_MODULES = {
     "standin": "weightcast.engines.standin",
-    "transformers": "weightcast.engines.transformers_engine",
+    "transformers": "weightcast.engines.transformers.engine",
     "external": "weightcast.engines.external.engine",
 }
 DEFAULT_RELOAD_DEADLINE_SECONDS = 30.0  # P4.
+DEFAULT_MAX_LOADED_ADAPTERS = 16
 
 
 @dataclass(frozen=True)
@@ -29,7 +30,6 @@ class ServerOptions:
     timeout_seconds: float = 120.0
     load_timeout_seconds: float = 600.0
     ignored_weights: tuple[str, ...] = ()
-    allows_unverified_reload: bool = False
 
 
 @dataclass(frozen=True)
@@ -41,6 +41,8 @@ class EngineOptions:
     load_seconds: float = 0.0
     prefill_seconds_per_token: float = 0.0
     max_loaded_versions: int | None = None
+    max_loaded_adapters: int = DEFAULT_MAX_LOADED_ADAPTERS
+    device: str = "cpu"
     drain_seconds: float = 10.0
     server: ServerOptions = ServerOptions()
 
@@ -57,6 +59,8 @@ def _import_engine(name: object) -> ModuleType:
 
 
 def create_engine(name: str, options: EngineOptions) -> Engine:
+    if options.device != "cpu" and name != "transformers":
+        raise ConfigurationError(f"--device {options.device} needs --engine transformers")
     engine: Engine = _import_engine(name).create_engine(options)
     engine.handoff_window_seconds = options.drain_seconds
     return engine

@@ -19,11 +19,11 @@ class ReplicaEngine(Engine):
         """On a member. Return quickly."""
 
 
-def _require_replica_engine(engine: Engine, pin: VersionPin) -> ReplicaEngine:
+def _require_replica_engine(engine: Engine) -> ReplicaEngine:
     if not isinstance(engine, ReplicaEngine):
         raise ConfigurationError(
-            f"this host has only partition {pin.partition}, and this engine needs the whole "
-            "version; a multi-host engine uses weightcast.ReplicaVersions"
+            "this host is part of a replica, and this engine needs the whole version on one host: "
+            "use --server-url for vLLM or SGLang, or weightcast.ReplicaVersions in your own engine"
         )
     return engine
 
@@ -31,9 +31,9 @@ def _require_replica_engine(engine: Engine, pin: VersionPin) -> ReplicaEngine:
 def open_model(engine: Engine, pin: VersionPin) -> Model:
     if isinstance(pin, GroupPin):
         engine.has_slow_load = True  # The previous version serves until the slowest host is ready.
-        return _require_replica_engine(engine, pin).open_replica_model(pin)
+        return _require_replica_engine(engine).open_replica_model(pin)
     return engine.open_model(pin)
 
 
 def open_partition(engine: Engine, pin: VersionPin) -> PartitionModel:
-    return _require_replica_engine(engine, pin).open_partition(pin)
+    return _require_replica_engine(engine).open_partition(pin)

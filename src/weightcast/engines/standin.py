@@ -4,6 +4,7 @@ import asyncio
 import math
 import struct
 import time
+import weakref
 from bisect import insort
 from collections import deque
 from collections.abc import Callable, Sequence
@@ -17,6 +18,7 @@ import msgspec
 from weightcast.config import GIB, KIB, MIB
 from weightcast.engines.fields import check_fields, parse_options
 from weightcast.engines.interface import (
+    Adapter,
     Engine,
     GenerationRequest,
     GenerationSink,
@@ -30,8 +32,8 @@ from weightcast.engines.logprobs import LogprobOptions, parse_logprob_options
 from weightcast.engines.registry import EngineOptions
 from weightcast.engines.replica import ReplicaEngine
 from weightcast.engines.standin_replica import ReplicaWeights, answer_call
-from weightcast.engines.standin_weights import StandinWeights, append_token
-from weightcast.errors import ConfigurationError
+from weightcast.engines.standin_weights import StandinWeights, append_token, apply_adapter
+from weightcast.errors import ConfigurationError, InvalidWeightsError
 from weightcast.replica.group_pin import GroupPin
 from weightcast.replica.link import PinPhase
 from weightcast.replica.member import PartitionModel
@@ -95,11 +97,12 @@ def compute_tokens(
     seed: int,
     token_count: int,
     step_read_bytes: int = DEFAULT_STEP_READ_BYTES,
+    adapter: StandinWeights | None = None,
 ) -> list[int]:
     context = compute_context(prompt, seed)
     token_ids = []
     for _ in range(token_count):
-        token_id, context = weights.compute_step(context, step_read_bytes)
+        token_id, context = weights.compute_step(context, step_read_bytes, adapter)
         token_ids.append(token_id)
     return token_ids
 
@@ -126,9 +129,10 @@ def open_recomputer(parameters: dict[str, Any], directory: Path) -> Recomputer:
     step_read_bytes = _check_step_read_bytes(parameters.get("step_read_bytes"))
     weights = StandinWeights.from_directory(directory)
 
-    def recompute_output(request: GenerationRequest) -> Output:
+    def recompute_output(request: GenerationRequest, adapter: Adapter | None = None) -> Output:
+        factors = StandinWeights.from_directory(adapter.directory) if adapter else None
         token_ids = compute_tokens(
-            weights, request.prompt, request.seed, request.max_tokens, step_read_bytes
+            weights, request.prompt, request.seed, request.max_tokens, step_read_bytes, factors
         )
         options = parse_logprob_options(request.parameters)
         logprobs, top_logprobs = _compute_logprobs(options, token_ids)
@@ -147,6 +151,7 @@ def open_recomputer(parameters: dict[str, Any], directory: Path) -> Recomputer:
 
 class _Sequence:
     __slots__ = (
+        "adapter",
         "context",
         "due_seconds",
         "logprob_options",
@@ -163,8 +168,10 @@ class _Sequence:
         weights: "StandinWeights | _ReplicaModel",
         request: GenerationRequest,
         sink: GenerationSink,
+        adapter: StandinWeights | None,
     ) -> None:
         self.weights: StandinWeights | _ReplicaModel | None = weights  # None once cancelled.
+        self.adapter = adapter
         self.request = request
         self.sink = sink
         self.logprob_options = parse_logprob_options(request.parameters)
@@ -176,7 +183,10 @@ class _Sequence:
         self.due_seconds = 0.0
 
     def cancel(self) -> None:
-        self.weights = None
+        self.weights = self.adapter = None
+
+    def compute_step_key(self, step_read_bytes: int) -> bytes:
+        return apply_adapter(self.adapter, self.context, step_read_bytes)
 
 
 class StandinEngine(ReplicaEngine):
@@ -200,6 +210,7 @@ class StandinEngine(ReplicaEngine):
         self.load_seconds = _check_duration("load_seconds", load_seconds)
         self.load_timeout_seconds += load_seconds
         self.max_loaded_versions = max_loaded_versions
+        self.characters_per_token = 1
         self.copies_weights = max_loaded_versions == 1
         self.has_slow_load = self.copies_weights or load_seconds > 0
         self._prefill_seconds_per_token = _check_duration(
@@ -246,8 +257,8 @@ class StandinEngine(ReplicaEngine):
             self._schedule_steps()
 
     async def step_on_replica(self, weights: ReplicaWeights, sequences: list[_Sequence]) -> None:
-        contexts = [sequence.context for sequence in sequences]
-        tokens = await weights.compute_tokens(contexts, self.step_read_bytes)
+        keys = [sequence.compute_step_key(self.step_read_bytes) for sequence in sequences]
+        tokens = await weights.compute_tokens(keys, self.step_read_bytes)
         for sequence, token in zip(sequences, tokens, strict=True):
             token_id, sequence.context = append_token(sequence.context, token)
             if sequence.weights is not None and _emit_tokens(sequence, [token_id]):
@@ -320,7 +331,7 @@ class StandinEngine(ReplicaEngine):
                 weights.queue_step(sequence)
                 return
             token_id, sequence.context = weights.compute_step(
-                sequence.context, self.step_read_bytes
+                sequence.context, self.step_read_bytes, sequence.adapter
             )
             token_ids.append(token_id)
         if _emit_tokens(sequence, token_ids):
@@ -346,6 +357,7 @@ class _StandinModel(Model, PartitionModel):
         self.parameters = {"engine": "standin", "step_read_bytes": engine.step_read_bytes}
         self._engine = engine
         self._weights = [weights]  # Emptied by `close`.
+        self._adapters = weakref.WeakValueDictionary[str, StandinWeights]()  # By digest.
 
     async def load(self) -> None:
         end_seconds = time.monotonic() + self._engine.load_seconds
@@ -354,13 +366,29 @@ class _StandinModel(Model, PartitionModel):
         await asyncio.sleep(end_seconds - time.monotonic())
 
     def start(self, request: GenerationRequest, sink: GenerationSink) -> Callable[[], None]:
+        return self._start_sequence(request, sink, None)
+
+    def start_with_adapter(
+        self, request: GenerationRequest, sink: GenerationSink, adapter: Adapter
+    ) -> Callable[[], None]:
+        if (weights := self._adapters.get(adapter.digest)) is None:
+            try:
+                weights = StandinWeights.from_directory(adapter.directory)
+            except InvalidWeightsError as error:
+                raise adapter.create_load_error(error) from error
+            self._adapters[adapter.digest] = weights
+        return self._start_sequence(request, sink, weights)
+
+    def _start_sequence(
+        self, request: GenerationRequest, sink: GenerationSink, adapter: StandinWeights | None
+    ) -> Callable[[], None]:
         if request.parameters:
             applied_fields = _SamplingOptions.__struct_fields__
             check_fields(
                 request.parameters, applied_fields, "the stand-in engine", ("role", "content")
             )
             parse_options(request.parameters, _SamplingOptions)
-        sequence = _Sequence(self._get_step_weights(), request, sink)
+        sequence = _Sequence(self._get_step_weights(), request, sink, adapter)
         self._engine.add_sequence(sequence, is_resumed=bool(request.token_ids))
         return sequence.cancel
 
@@ -380,22 +408,26 @@ class _ReplicaModel(_StandinModel):
         # By partition index, so that a slow host delays only the steps that read from it. The key
         # None is for windows in several partitions. A sequence is queued at most once.
         self._queues: dict[int | None, asyncio.Queue[_Sequence]] = {
-            index: asyncio.Queue() for index in (*range(pin.partition.count), None)
+            index: asyncio.Queue() for index in (*range(pin.host_count), None)
         }
         self._pin = pin
-        self._replica_weights = ReplicaWeights(pin, self)
+        self._replica_weights = ReplicaWeights(pin, self.handle_call)
 
     async def load(self) -> None:
         await super().load()
         await self._pin.wait_for_phase(PinPhase.LOADED)
         await self._replica_weights.load_index()
+        await self._pin.prepare_admission()
 
     async def wait_for_failure(self) -> None:
         runners = map(self._run_batches, self._queues.values())
         await run_all([self._pin.wait_for_phase(None), *runners])
 
     def queue_step(self, sequence: _Sequence) -> None:
-        index = self._replica_weights.find_partition(sequence.context, self._engine.step_read_bytes)
+        read_bytes = self._engine.step_read_bytes
+        index = self._replica_weights.find_partition(
+            sequence.compute_step_key(read_bytes), read_bytes
+        )
         self._queues[index].put_nowait(sequence)
 
     def _get_step_weights(self) -> Self:

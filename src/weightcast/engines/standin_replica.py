@@ -5,7 +5,7 @@ A window within one partition is hashed on its host. The parts of any other are 
 
 import functools
 from collections import defaultdict
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from typing import NamedTuple
 
 import msgspec
@@ -21,7 +21,6 @@ from weightcast.engines.standin_weights import (
 )
 from weightcast.errors import InvalidWeightsError
 from weightcast.replica.group_pin import GroupPin
-from weightcast.replica.member import PartitionModel
 
 
 class _Read(msgspec.Struct, array_like=True, gc=False):
@@ -79,13 +78,13 @@ def _merge_tensor_lists(encoded_lists: tuple[bytes, ...]) -> list[_Segment]:
 class ReplicaWeights:
     """The leader's access to every partition. Its methods raise PinRevokedError."""
 
-    def __init__(self, pin: GroupPin, own_partition: PartitionModel) -> None:
+    def __init__(self, pin: GroupPin, answer_own_call: Callable[[bytes], bytes]) -> None:
         self._pin = pin
-        self._own_partition = own_partition
+        self._answer_own_call = answer_own_call
 
     async def load_index(self) -> None:
         """Call it once every member has loaded."""
-        indexes = range(self._pin.partition.count)
+        indexes = range(self._pin.host_count)
         replies = await self._call_partitions(dict.fromkeys(indexes, _LIST_TENSORS_CALL))
         self._segments = _merge_tensor_lists(tuple(replies[index] for index in indexes))
         self._index = SegmentIndex([segment.length for segment in self._segments])
@@ -122,5 +121,5 @@ class ReplicaWeights:
         own_payload = payloads.pop(0, None)
         replies = await self._pin.call_members(payloads)
         if own_payload is not None:
-            replies[0] = self._own_partition.handle_call(own_payload)
+            replies[0] = self._answer_own_call(own_payload)
         return replies

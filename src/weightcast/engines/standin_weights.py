@@ -24,7 +24,7 @@ class StoredTensor(NamedTuple):
     end: int
 
 
-@functools.lru_cache(maxsize=1)  # Successive versions have equal headers, and parsing blocks.
+@functools.lru_cache(maxsize=16)  # Successive versions have equal headers, and parsing blocks.
 def _find_tensor_ranges(
     headers: tuple[tuple[str, int, bytes], ...],
 ) -> tuple[list[StoredTensor], list[tuple[str, int, int]]]:
@@ -94,6 +94,7 @@ class StandinWeights:
             raise InvalidWeightsError(NO_TENSORS_MESSAGE)
         self._segments = [files[file_name][start:end] for file_name, start, end in ranges]
         self._index = SegmentIndex(list(map(len, self._segments)))
+        self.size = self._index.size
 
     @classmethod
     def from_directory(cls, directory: Path, *, is_partition: bool = False) -> Self:
@@ -110,7 +111,19 @@ class StandinWeights:
         parts = self._index.split_range(offset, length)
         return [self._segments[index][start:end] for index, start, end in parts]
 
-    def compute_step(self, context: bytes, step_read_bytes: int) -> tuple[int, bytes]:
+    def compute_step(
+        self, context: bytes, step_read_bytes: int, adapter: "StandinWeights | None" = None
+    ) -> tuple[int, bytes]:
         """Return the next token ID and the next context."""
-        window = self.get_window(compute_window_offset(context, self._index.size), step_read_bytes)
-        return append_token(context, hash_window(context, window))
+        key = apply_adapter(adapter, context, step_read_bytes)
+        window = self.get_window(compute_window_offset(key, self.size), step_read_bytes)
+        return append_token(context, hash_window(key, window))
+
+
+def apply_adapter(adapter: StandinWeights | None, context: bytes, step_read_bytes: int) -> bytes:
+    """Return what replaces `context` in a step's offset and token."""
+    if adapter is None:
+        return context
+    offset = compute_window_offset(context, adapter.size)
+    window = adapter.get_window(offset, min(step_read_bytes, adapter.size))
+    return sha256(b"".join([context, *window])).digest()

@@ -12,11 +12,11 @@ from weightcast.errors import InvalidRequestError
 
 OPENING_TAG = "<tool_call>"
 _CLOSING_TAG = "</tool_call>"
-_REASONING_END = "</think>"
+REASONING_END = "</think>"
 # How a chat template tells the model to call a tool: in tags, or as the bare JSON of Llama 3.
 _FORMAT_INSTRUCTIONS = (OPENING_TAG, '{"name": function name, "parameters": dictionary')
 _CALL_OR_REASONING_END = re.compile(
-    f"{OPENING_TAG}(?:(?!</?tool_call>).)*+{_CLOSING_TAG}|{_REASONING_END}", re.DOTALL
+    f"{OPENING_TAG}(?:(?!</?tool_call>).)*+{_CLOSING_TAG}|{REASONING_END}", re.DOTALL
 )
 _FUNCTION_ELEMENT = re.compile(r"<function=([^>\s]+)>(.*)</function>", re.DOTALL)
 _PARAMETER_START = re.compile(r"\s*<parameter=([^>\s]+)>\n?(.*?)\n?", re.DOTALL)
@@ -38,7 +38,7 @@ class _JsonCall(msgspec.Struct, forbid_unknown_fields=True):  # Those may be its
     parameters: dict[str, Any] | None = None
 
 
-class _Function(msgspec.Struct, frozen=True):
+class ToolFunction(msgspec.Struct, frozen=True):
     name: str = ""
     parameters: dict[str, Any] | None = None
 
@@ -51,7 +51,7 @@ def check_tool_call_format(prompt: str) -> None:
     """Raise unless the rendered `prompt` asks for calls in a format that this module parses."""
     if not any(instruction in prompt for instruction in _FORMAT_INSTRUCTIONS):
         raise InvalidRequestError(
-            "tool_choice='auto' is not supported: the chat template asks for tool calls in an "
+            "this tool_choice is not supported: the chat template asks for tool calls in an "
             "unknown format. With tool_choice='none', they are returned as text"
         )
 
@@ -64,7 +64,7 @@ def extract_tool_calls(text: str, tools: Any, *, is_whole: bool) -> tuple[str, l
     end = _find_reasoning_end(text)
     reasoning, (content, *blocks) = text[:end], text[end:].split(OPENING_TAG)
     try:
-        functions = _index_functions(tools)
+        functions = index_functions(tools)
         if is_whole and not blocks and not reasoning:
             call = _parse_json_call(text)
             return ("", [call]) if call.name in functions else (text, [])
@@ -81,14 +81,14 @@ def extract_tool_calls(text: str, tools: Any, *, is_whole: bool) -> tuple[str, l
 def _find_reasoning_end(text: str) -> int:
     """Return the index after the last end of reasoning that is not within a call."""
     matches = _CALL_OR_REASONING_END.finditer(text)
-    return max((match.end() for match in matches if match[0] == _REASONING_END), default=0)
+    return max((match.end() for match in matches if match[0] == REASONING_END), default=0)
 
 
-def _index_functions(tools: Any) -> dict[str, _Function]:
+def index_functions(tools: Any) -> dict[str, ToolFunction]:
     definitions = [
         item.get("function", item) for item in msgspec.convert(tools, list[dict[str, Any]])
     ]
-    return {item.name: item for item in msgspec.convert(definitions, list[_Function])}
+    return {item.name: item for item in msgspec.convert(definitions, list[ToolFunction])}
 
 
 def _parse_json_call(body: str) -> ToolCall:
@@ -102,7 +102,7 @@ def _create_call(name: str, arguments: dict[str, Any]) -> ToolCall:
     return ToolCall(name, msgspec.json.encode(arguments).decode())
 
 
-def _parse_call(body: str, functions: Mapping[str, _Function], *, is_closed: bool) -> ToolCall:
+def _parse_call(body: str, functions: Mapping[str, ToolFunction], *, is_closed: bool) -> ToolCall:
     """The closing tag may have been a stop string. Only a call of pairs has no other end."""
     if match := _FUNCTION_ELEMENT.fullmatch(body):
         pattern, opening_tag, closing_tag = _PARAMETER_START, "<parameter=", "</parameter>"
@@ -117,7 +117,7 @@ def _parse_call(body: str, functions: Mapping[str, _Function], *, is_closed: boo
     is_unterminated = any(opening_tag in value for _, value in pairs)
     if remainder.strip() or is_unterminated or len({name for name, _ in pairs}) != len(elements):
         raise ValueError(f"an argument of function={match[1]!r} is malformed")
-    root = functions.get(match[1], _Function()).parameters or {}
+    root = functions.get(match[1], ToolFunction()).parameters or {}
     schemas: dict[str, list[Any]] = {}  # By argument.
     for item in _iterate_schemas(root, root):
         for name, schema in msgspec.convert(item.get("properties", {}), dict[str, Any]).items():
@@ -130,8 +130,11 @@ def _parse_call(body: str, functions: Mapping[str, _Function], *, is_closed: boo
 
 def _convert_value(text: str, schemas: list[Any] | None, root: dict[str, Any]) -> Any:
     """These formats do not quote strings, so only the tool's schema tells "7" from 7."""
-    if not schemas or any(_allows_string(text, item) for item in _iterate_schemas(schemas, root)):
+    if not schemas:
         return text
+    for value in (text, text.strip()):  # A grammar allows whitespace around a listed value.
+        if any(_allows_string(value, item) for item in _iterate_schemas(schemas, root)):
+            return value
     with contextlib.suppress(ValueError):
         return msgspec.json.decode(text)
     return _PYTHON_CONSTANTS.get(text, text)

@@ -21,14 +21,15 @@ class LeaderFailover:
         ranked_address: str,
         candidates: Mapping[str, HostReport],
         members: Collection[HostReport],
-        min_version: int,
         now_seconds: float,
     ) -> str:
         """Return `ranked_address`, or another key of `candidates` while that process is impaired.
 
         `candidates` has the host of each responsive process with partition 0, and of
-        `ranked_address`. After the deadline, the first whose host has `min_version` takes over.
+        `ranked_address`. After the deadline, the first whose host has caught up with the members
+        takes over.
         """
+        min_version = max((member.state.current_version for member in members), default=0)
         is_impaired = bool(_list_standbys(ranked_address, candidates, members))
         eligible_addresses = {
             a for a, host in candidates.items() if host.state.current_version >= min_version
@@ -52,13 +53,16 @@ def _list_standbys(
     """Return the candidates with which the replica may serve, if it cannot with this leader."""
     leader = candidates[leader_address].state
     addresses = [address for address in candidates if address != leader_address]
+    is_serving = leader_address in leader.linked_leader_addresses and any(
+        worker.address == leader_address and not leader.get_worker_refusal_code(worker)
+        for worker in leader.workers
+    )
     if not all(leader_address in member.state.linked_leader_addresses for member in members):
         # While a member's agent is away, `members` has that member's standby instead.
-        is_serving = leader_address in leader.linked_leader_addresses and any(
-            worker.address == leader_address and not leader.get_worker_refusal_code(worker)
-            for worker in leader.workers
-        )
         return [] if is_serving else addresses
+    is_behind = any(leader.current_version < member.state.current_version for member in members)
+    if is_behind and leader.workers and not is_serving:  # It may wait for a member's floor.
+        return addresses
     member_version = min(member.state.current_version for member in members)
     return [
         address

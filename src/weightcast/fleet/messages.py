@@ -4,43 +4,32 @@ import msgspec
 
 from weightcast.format.partition import Partition
 from weightcast.log.entry import ClusterSettings
-from weightcast.versions.state import EngineAssignment, HostState
+from weightcast.versions.state import HostState, WorkerTarget
 
 MAX_UNREACHABLE_WORKER_COUNT = 1024  # In one RequestVersion.
 
 
-class RetentionPlan(msgspec.Struct, frozen=True, array_like=True):
-    """One host's share of the fleet-wide plan. A version that it omits has no known retainer."""
+class HostPlan(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """One host's share of the allocation. It is a hint: a wrong or missing one costs only time."""
 
-    sequence: int = 0  # Changes with `retained_versions`; the host acknowledges it by echoing it.
-    retained_versions: tuple[int, ...] = ()
-    released_versions: tuple[int, ...] = ()  # Another host has acknowledged that it keeps these.
-    # Retained versions that no host holds. Explicit, because a host may evict a version while the
-    # plan that retains it is in transit, and must then not reload what other hosts hold.
-    reload_versions: tuple[int, ...] = ()
-    engine_assignments: dict[str, EngineAssignment] = {}  # By worker address.
-    # Kept in spare slots, so that a worker here can replace a keeper without a download.
-    standby_versions: tuple[int, ...] = ()
-    # The newest that such an engine has loaded. A former keeper serves it if the head fails.
-    loadable_version: int = 0
-    awaited_versions: tuple[int, ...] = ()  # The reloads for which training requests wait.
-
-    def list_engine_loads(self) -> tuple[int, ...]:
-        """Return the old versions whose files a worker needs until it has loaded them."""
-        return tuple(a.version for a in self.engine_assignments.values() if a.needs_files)
+    # The old versions to have in slots, the most urgent first. The host rebuilds or fetches them.
+    slot_versions: tuple[int, ...] = ()
+    worker_targets: dict[str, WorkerTarget] = {}  # By worker address.
 
 
-class HostReport(msgspec.Struct, frozen=True, array_like=True):
+class HostReport(msgspec.Struct, frozen=True, array_like=True, gc=False):
     address: str
     zone: str
     state: HostState
-    plan: RetentionPlan = RetentionPlan()  # The plan that the host is applying.
+    plan: HostPlan = HostPlan()  # The plan that the host is applying.
     failed_reload_versions: tuple[int, ...] = ()
     link_error: str = ""  # Why it cannot exchange chunks with other hosts.
     cluster_id: str = ""  # Of the log that it follows; empty until it has read one.
-    reloaded_bytes: int = 0  # Of its latest reload. Requests wait for as long as it grows.
     # Reloads that failed for a transient cause. Another host tries, but none is given up for these.
     deferred_reload_versions: tuple[int, ...] = ()
+    oldest_history_version: int = 0  # The oldest that it can rebuild from the current one; or 0.
+    has_fill_progress: bool = False  # Recently, in a rebuild or download of an old version.
+    fill_error: str = ""  # The cause for one of the failed or deferred versions.
 
     def list_failures(self) -> list[tuple[str, str]]:
         """Return the name and the error of the agent and of each worker that reports one."""
@@ -48,6 +37,10 @@ class HostReport(msgspec.Struct, frozen=True, array_like=True):
             (f"agent {self.address}", e) for e in (self.state.update_error, self.link_error)
         ]
         failures += [(f"worker {w.address}", w.engine_error) for w in self.state.workers]
+        failures += [
+            (f"engine {engine.name} on {self.address}", engine.error)
+            for engine in self.state.own_engines
+        ]
         return [(name, error) for name, error in failures if error]
 
 
@@ -78,7 +71,7 @@ class HostAssignment(msgspec.Struct, frozen=True, array_like=True):
     """Pushed to a host by the origin that it selected."""
 
     parents: tuple[str, ...]
-    plan: RetentionPlan
+    plan: HostPlan
     leader_address: str = ""  # Of the process with partition 0 in the host's replica, if known.
 
 
@@ -115,23 +108,48 @@ class ChangeCursor(msgspec.Struct, frozen=True, array_like=True):
 
 
 class ReadRoster(msgspec.Struct, frozen=True):
-    """Returns the changes after `cursor`, waiting up to `wait_seconds` for the first one."""
+    """To an origin: every host's last report, with its counters."""
+
+
+class RosterUpdate(msgspec.Struct, frozen=True):
+    reports: list[HostReport]
+    removed_addresses: list[str]  # Recent losses, the most recent last.
+    summary: RosterSummary
+    head_version: int
+    settings: ClusterSettings | None
+    session_counts: dict[int, int]  # Open sessions by version.
+
+
+class LogState(msgspec.Struct, frozen=True, array_like=True):
+    head_version: int = 0
+    settings: ClusterSettings | None = None
+    revoked_versions: tuple[int, ...] = ()
+
+
+WorkerLoads = tuple[tuple[int, int], ...]  # Each worker's requests, and their tokens.
+
+
+class RouteChanges(msgspec.Struct, array_like=True):
+    """By host address. See fleet/routing_table.py."""
+
+    routes: dict[str, HostReport | None] = {}  # None if the host has left.
+    loads: dict[str, WorkerLoads] = {}  # Also of each host whose route has changed.
+    log: LogState | None = None  # None if it is unchanged.
+
+
+class ReadRoutes(msgspec.Struct, frozen=True):
+    """To a planner: the changes after `cursor`. It waits up to `wait_seconds` for the first one."""
 
     cursor: ChangeCursor = ChangeCursor()
     wait_seconds: float = 0.0
 
 
-class RosterUpdate(msgspec.Struct, frozen=True):
+class RouteUpdate(msgspec.Struct, frozen=True):
     cursor: ChangeCursor
-    is_snapshot: bool  # Then `reports` lists every host, and `removed_addresses` recent losses.
-    reports: list[HostReport]
-    removed_addresses: list[str]
+    snapshot: bytes  # Compressed RouteChanges with every host, if the reader's cursor is unknown.
+    batches: list[bytes]  # Likewise, of the changes after that cursor or after the snapshot.
     summary: RosterSummary
-    head_version: int
-    settings: ClusterSettings | None
-    session_counts: dict[int, int]  # Open sessions by version.
-    revoked_versions: tuple[int, ...] = ()
-    # In a snapshot: of the hosts that have disconnected, but have not been silent for the timeout.
+    # With a snapshot: of the disconnected hosts that have not been silent for the timeout.
     departed_reports: list[HostReport] = []
 
 
@@ -147,3 +165,5 @@ class RequestVersion(msgspec.Struct, frozen=True):
 
 class VersionPlacement(msgspec.Struct, frozen=True):
     refusal: str = ""  # Why no host can hold the version; empty if one can.
+    is_scheduled: bool = False  # Its fill progresses, an engine loads it, or it waits for a turn.
+    fill_error: str = ""  # The last that a host has reported while it failed to get the version.

@@ -1,6 +1,7 @@
 """Waits until a share of the fleet's workers admits a version."""
 
 import asyncio
+import contextlib
 import math
 import time
 from collections import Counter
@@ -9,11 +10,13 @@ from dataclasses import dataclass, field
 
 from weightcast.config import ClusterConfig
 from weightcast.errors import ConfigurationError, OperationTimeoutError, VersionLoadError
+from weightcast.fleet.adapter_hosts import wait_for_adapter_hosts
 from weightcast.fleet.messages import HostReport
 from weightcast.fleet.replicas import find_standby_addresses
 from weightcast.fleet.timing import compute_silence_timeout
 from weightcast.fleet.view import FleetView
 from weightcast.log.client import LogClient
+from weightcast.system.runtime import wait_for_event
 from weightcast.system.tasks import cancel_tasks, create_logged_task
 from weightcast.transport.persistent import OriginConnections
 from weightcast.transport.router import Role
@@ -26,7 +29,7 @@ MIN_FAILURE_SECONDS = 5.0  # Workers retry a failed load, and the first retries 
 class FleetReadiness:
     worker_count: int = 0
     ready_count: int = 0
-    failed_count: int = 0  # Their engines have failed on the version or a newer one.
+    failed_count: int = 0  # Their engines have failed on it or a newer one, or it cannot fit.
     causes: Counter[str] = field(default_factory=Counter)  # Of the workers that are not ready.
 
     def describe(self) -> str:
@@ -37,6 +40,8 @@ class FleetReadiness:
 def compute_readiness(reports: Collection[HostReport], version: int) -> FleetReadiness:
     """A replica counts as its leader. Draining workers and keepers take no new requests."""
     readiness, standby_addresses = FleetReadiness(), find_standby_addresses(reports)
+    for report in reports:
+        _count_own_engines(readiness, report, version)
     for host in (report.state for report in reports if report.state.partition.index == 0):
         for worker in host.workers:
             is_keeper = 0 < worker.kept_version < version
@@ -47,12 +52,30 @@ def compute_readiness(reports: Collection[HostReport], version: int) -> FleetRea
             if worker.serving_version >= version and not refusal_code:
                 readiness.ready_count += 1
                 continue
-            readiness.failed_count += (
+            readiness.failed_count += host.exceeds_memory_limit or (
                 worker.error_version >= version and not worker.is_engine_unreachable
             )
             state = refusal_code or f"serving_version={worker.serving_version}"
             readiness.causes[worker.engine_error or host.update_error or state] += 1
     return readiness
+
+
+def _count_own_engines(readiness: FleetReadiness, report: HostReport, version: int) -> None:
+    """An engine that is ahead of its host has a version of an earlier cluster.
+
+    A silent engine counts as not ready: a load that holds the GIL looks like a hang.
+    """
+    host = report.state
+    for engine in host.own_engines:
+        readiness.worker_count += 1
+        has_version = version <= engine.loaded_version <= host.current_version
+        if host.is_admitting and has_version and not engine.is_silent:
+            readiness.ready_count += 1
+            continue
+        readiness.failed_count += host.exceeds_memory_limit or engine.error_version >= version
+        state = f"engine {engine.name} on {report.address} has version={engine.loaded_version}"
+        error = f"{state}; {engine.error}" if engine.is_silent else engine.error
+        readiness.causes[error or host.update_error or host.refusal_code or state] += 1
 
 
 class ReadinessTracker:
@@ -94,29 +117,48 @@ async def wait_for_fleet(
         raise ConfigurationError(f"{fraction=} is not above 0 and at most 1")
     if not timeout_seconds > 0:
         raise ConfigurationError(f"{timeout_seconds=} is not a positive number")
-    deadline, failure_deadline = time.monotonic() + timeout_seconds, math.inf
-    async with OriginConnections(config, Role.PUBLISH) as origins:
-        await LogClient(origins).read_entry(version, timeout_seconds=timeout_seconds)
-        view, tracker = FleetView(origins), ReadinessTracker(version)
-        view_task = create_logged_task(view.run())
-        try:
-            while True:
-                now = time.monotonic()
-                readiness = tracker.update_readiness(view.hosts, now, view.take_departures())
-                worker_count = max(1, readiness.worker_count)
-                if view.is_settled and readiness.ready_count / worker_count >= fraction:
-                    return
-                if (worker_count - readiness.failed_count) / worker_count >= fraction:
-                    failure_deadline = math.inf
-                failure_deadline = min(failure_deadline, now + MIN_FAILURE_SECONDS)
-                if now >= failure_deadline:
-                    raise VersionLoadError(f"cannot load {version=}: {readiness.describe()}")
-                if now >= deadline:
-                    cause = "no origin answers" if view.is_stale else readiness.describe()
-                    cause += "" if view.is_settled else "; hosts may still be reconnecting"
-                    raise OperationTimeoutError(
-                        f"{version=} did not reach {fraction=} within {timeout_seconds=}: {cause}"
-                    )
-                await asyncio.sleep(POLL_INTERVAL_SECONDS)
-        finally:
-            await cancel_tasks([view_task])
+    deadline = time.monotonic() + timeout_seconds
+    async with contextlib.AsyncExitStack() as stack:
+        origins = await stack.enter_async_context(OriginConnections(config, Role.PUBLISH))
+        entry = await LogClient(origins).read_entry(version, timeout_seconds=timeout_seconds)
+        view, subject = FleetView(origins), f"{version=}"
+        if (base := entry.base) is not None:
+            base_origins = OriginConnections(config.select_model(base.model), Role.PUBLISH)
+            view = FleetView(await stack.enter_async_context(base_origins))
+            subject = f"version={base.version} of the base model {base.model!r}"
+        stack.push_async_callback(cancel_tasks, [create_logged_task(view.run())])
+        cause = await _wait_for_workers(
+            view, base.version if base else version, subject, fraction, deadline
+        )
+        if base is not None and not cause:
+            subject = f"{version=}"
+            cause = await wait_for_adapter_hosts(origins, view, version, fraction, deadline)
+        if cause:
+            raise OperationTimeoutError(
+                f"{subject} did not reach {fraction=} within {timeout_seconds=}: {cause}"
+            )
+
+
+async def _wait_for_workers(
+    view: FleetView, version: int, subject: str, fraction: float, deadline: float
+) -> str:
+    """Return an empty string, or why they are not ready at the deadline."""
+    tracker, failure_deadline = ReadinessTracker(version), math.inf
+    is_updated = asyncio.Event()
+    view.on_update = is_updated.set
+    while True:
+        is_updated.clear()
+        now = time.monotonic()
+        readiness = tracker.update_readiness(view.hosts, now, view.take_departures())
+        worker_count = max(1, readiness.worker_count)
+        if view.is_settled and readiness.ready_count / worker_count >= fraction:
+            return ""
+        if (worker_count - readiness.failed_count) / worker_count >= fraction:
+            failure_deadline = math.inf
+        failure_deadline = min(failure_deadline, now + MIN_FAILURE_SECONDS)
+        if now >= failure_deadline:
+            raise VersionLoadError(f"cannot load {subject}: {readiness.describe()}")
+        if now >= deadline:
+            cause = "no origin answers" if view.is_stale else readiness.describe()
+            return cause + ("" if view.is_settled else "; hosts may still be reconnecting")
+        await wait_for_event(is_updated, POLL_INTERVAL_SECONDS)

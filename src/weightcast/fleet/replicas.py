@@ -1,4 +1,7 @@
-"""Folds the hosts of each replica into one holder for the planner, and finds its leader. No I/O."""
+"""Folds the hosts of each replica into one holder for the planner, and finds its leader. No I/O.
+
+The choice is a hint: the leader and its members keep P3 whichever process is named.
+"""
 
 import math
 from collections import Counter
@@ -7,18 +10,15 @@ from dataclasses import dataclass, field
 
 from msgspec.structs import replace
 
-from weightcast.fleet.engine_groups import EngineVersion
-from weightcast.fleet.engine_planner import RESERVED_SLOT_COUNT
+from weightcast.fleet.allocator import Allocation, Allocator
+from weightcast.fleet.demand import Demand
 from weightcast.fleet.leader_failover import LeaderFailover
-from weightcast.fleet.messages import HostReport, RetentionPlan
-from weightcast.fleet.planner import PlanningResult, RetentionPlanner
-from weightcast.fleet.substitutes import LinkOutage
+from weightcast.fleet.messages import HostPlan, HostReport
 from weightcast.format.partition import Partition
 from weightcast.versions.state import WorkerState
 
 # For which members keep a working link to a leader that no agent reports, as during its restart.
 UNREPORTED_LEADER_TIMEOUT_SECONDS = 10.0
-_UNACKNOWLEDGED_SEQUENCE = -1
 
 
 _ProcessRank = tuple[bool, int, bool]
@@ -58,9 +58,10 @@ def select_hosts(reports: Collection[HostReport]) -> dict[Partition, HostReport]
     """Return one host for each partition of one replica."""
     link_counts = _count_links(reports)
 
-    def rank_host(report: HostReport) -> tuple[_ProcessRank, str]:
-        ranks = _rank_processes(report, link_counts).values()
-        return min(ranks, default=_NO_PROCESS_RANK), report.address
+    def rank_host(report: HostReport) -> tuple[_ProcessRank, int, str]:
+        rank = min(_rank_processes(report, link_counts).values(), default=_NO_PROCESS_RANK)
+        leader_version = 0 if report.state.partition.index else report.state.current_version
+        return rank, -leader_version, report.address
 
     hosts: dict[Partition, HostReport] = {}
     for report in sorted(reports, key=rank_host):
@@ -148,6 +149,8 @@ def fold_reports(leader: HostReport, members: Collection[HostReport]) -> HostRep
         state=state,
         failed_reload_versions=tuple(sorted(failed_versions)),
         deferred_reload_versions=tuple(sorted(deferred_versions)),
+        has_fill_progress=any(report.has_fill_progress for report in reports),
+        fill_error=max(report.fill_error for report in reports),
     )
 
 
@@ -157,66 +160,10 @@ class _Replica:
     follower_addresses: set[str] = field(default_factory=set)
     adopting_addresses: set[str] = field(default_factory=set)  # Since the last planning round.
     is_planned: bool = False  # Only while it has a host for every partition.
-    plan: RetentionPlan | None = None
+    plan: HostPlan | None = None
     leader_address: str = ""  # While it is empty, the members keep their links.
     takeover_seconds: float = math.inf  # Finite while their leader is unreported.
-    served_version: int = 0  # The newest on which it may have admitted requests.
-    # Until a link is reported, or the roster is complete: it may have served the head unobserved.
-    is_history_unknown: bool = True
-    has_lost_leader: bool = False  # The same until the next report: that host may only be cut off.
-    # The last host that reported a leader's links, unless another has been named since.
-    # No other has served after it, so it need not reach an assumed `served_version`.
-    last_leader_host: str = ""
     failover: LeaderFailover = field(default_factory=LeaderFailover)
-
-    def record_report(self, report: HostReport, head_version: int) -> None:
-        state = report.state
-        if self._has_leader_stopped(report):  # Until then, it may have admitted any version there.
-            self.served_version = max(self.served_version, state.current_version)
-        self.reports[report.address] = report
-        if self.is_history_unknown or self.has_lost_leader:
-            self.served_version = max(self.served_version, head_version)
-            self.has_lost_leader = False
-        if state.linked_leader_addresses:
-            self.is_history_unknown = False
-            versions = [worker.serving_version for worker in state.workers]
-            if not state.partition.index:  # The leader may admit it before the next report.
-                versions.append(state.current_version)
-                self.last_leader_host = report.address
-            self.served_version = max([self.served_version, *versions])
-        if state.current_version < self.served_version:  # A restore of the log lowers all hosts.
-            newest_version = max(item.state.current_version for item in self.reports.values())
-            self.served_version = min(self.served_version, max(newest_version, head_version))
-
-    def _has_leader_stopped(self, report: HostReport) -> bool:
-        """Return whether the host has lost its links or the named leader since its last report."""
-        previous = self.reports.get(report.address)
-        if previous is None or previous.state.partition.index:
-            return False
-        if previous.state.linked_leader_addresses:
-            return not report.state.linked_leader_addresses
-        addresses = {*_list_responsive_addresses(previous)} - {*_list_responsive_addresses(report)}
-        return self.leader_address in addresses
-
-    def remove_report(self, address: str, head_version: int) -> None:
-        state = self.reports.pop(address).state
-        if state.linked_leader_addresses and not state.partition.index:
-            self.served_version = max(self.served_version, head_version)
-            self.has_lost_leader, self.last_leader_host = True, ""
-        elif address == self.last_leader_host:
-            self.last_leader_host = ""
-        self.follower_addresses.discard(address)
-
-    def list_eligible_hosts(self) -> list[HostReport]:
-        """Omit a host whose process would admit an older version if it became the leader (P3)."""
-        return [
-            report
-            for report in self.reports.values()
-            if report.state.partition.index
-            or report.state.linked_leader_addresses
-            or report.address == self.last_leader_host
-            or report.state.current_version >= self.served_version
-        ]
 
     def select_leader(
         self, leader: HostReport, address: str, members: Collection[HostReport], now_seconds: float
@@ -229,52 +176,33 @@ class _Replica:
             for item in _list_responsive_addresses(report)
         }
         candidates[address] = leader
-        address = self.failover.select_leader(
-            address, candidates, members, self.served_version, now_seconds
-        )
+        address = self.failover.select_leader(address, candidates, members, now_seconds)
         return candidates[address], address
 
 
-def _omit_placeable_versions(
-    causes: Mapping[int, str], returning_replicas: Iterable[_Replica]
-) -> dict[int, str]:
-    """Omit a version for each slot that a takeover is about to return, first those held there."""
-    remaining = dict(causes)
-    for replica in returning_replicas:
-        states = [report.state for report in replica.reports.values()]
-        held_versions = {item.version for state in states for item in state.versions}
-        slot_count = min(state.max_resident_versions for state in states) - RESERVED_SLOT_COUNT
-        versions = sorted(remaining, key=lambda version: (version not in held_versions, version))
-        for version in versions[: max(slot_count, 1)]:  # A keeper needs no slot.
-            del remaining[version]
-    return remaining
-
-
 class ReplicaPlanner:
-    """A `RetentionPlanner` that gives every host of a replica the same plan.
+    """An `Allocator` that gives every host of a replica the same plan.
 
     While a partition has no host, the replica holds nothing and its hosts keep their last plan.
     """
 
     def __init__(self) -> None:
-        self._planner = RetentionPlanner()
+        self._allocator = Allocator()
         self._replicas: dict[str, _Replica] = {}  # By key, which is never a host's address.
         self._keys: dict[str, str] = {}  # By address; empty for a host with whole versions.
         self._changed_keys: dict[str, None] = {}
 
-    def update_host(
-        self, report: HostReport, *, is_follower: bool, adopts_plan: bool, head_version: int = 0
-    ) -> None:
+    def update_host(self, report: HostReport, *, is_follower: bool, adopts_plan: bool) -> None:
         address = report.address
         key = "" if report.state.partition.is_whole else f"replica {report.state.replica}"
         if self._keys.get(address, key) != key:
-            self.remove_host(address, head_version=head_version)
+            self.remove_host(address)
         self._keys[address] = key
         if not key:
-            self._planner.update_host(report, is_follower=is_follower, adopts_plan=adopts_plan)
+            self._allocator.update_host(report, is_follower=is_follower, adopts_plan=adopts_plan)
             return
         replica = self._replicas.setdefault(key, _Replica())
-        replica.record_report(report, head_version)
+        replica.reports[address] = report
         replica.follower_addresses.discard(address)
         if is_follower:
             replica.follower_addresses.add(address)
@@ -282,18 +210,19 @@ class ReplicaPlanner:
             replica.adopting_addresses.add(address)
         self._changed_keys[key] = None
 
-    def remove_host(self, address: str, *, head_version: int = 0) -> None:
+    def remove_host(self, address: str) -> None:
         if key := self._keys.pop(address):
-            self._replicas[key].remove_report(address, head_version)
+            del self._replicas[key].reports[address]
+            self._replicas[key].follower_addresses.discard(address)
             self._changed_keys[key] = None
         else:
-            self._planner.remove_host(address)
+            self._allocator.remove_host(address)
 
-    def get_plan(self, address: str) -> RetentionPlan:
+    def get_plan(self, address: str) -> HostPlan:
         if replica := self._replicas.get(self._keys[address]):
             is_current = address not in replica.adopting_addresses
             return replica.plan if replica.plan and is_current else replica.reports[address].plan
-        return self._planner.get_plan(address)
+        return self._allocator.get_plan(address)
 
     def get_leader_address(self, address: str) -> str:
         """A new follower gets none until the next round: the last one may be from long ago."""
@@ -302,19 +231,12 @@ class ReplicaPlanner:
             return ""
         return replica.leader_address
 
+    def record_head(self, version: int, now_seconds: float) -> None:
+        self._allocator.record_head(version, now_seconds)
+
     def update_plans(
-        self,
-        awaited_versions: Collection[int],
-        *,
-        awaited_engines: Collection[EngineVersion] = (),
-        outages: Collection[LinkOutage] = (),
-        session_counts: Mapping[int, int] | None = None,
-        evaluation_versions: Collection[int] = (),
-        is_roster_complete: bool = True,
-        now_seconds: float = 0.0,
-    ) -> PlanningResult:
-        for key in self._changed_keys if is_roster_complete else ():
-            self._replicas[key].is_history_unknown = False
+        self, demands: Collection[Demand], now_seconds: float, *, is_roster_complete: bool = True
+    ) -> Allocation:
         changed_keys = [key for key in self._changed_keys if self._fold_replica(key, now_seconds)]
         takeover_times = {
             key: replica.takeover_seconds
@@ -327,30 +249,21 @@ class ReplicaPlanner:
             if now_seconds < replica.failover.deadline_seconds < math.inf
         }
         self._changed_keys = dict.fromkeys([*takeover_times, *failover_times])
-        result = self._planner.update_plans(
-            awaited_versions,
-            awaited_engines=awaited_engines,
-            outages=outages,
-            session_counts=session_counts,
-            evaluation_versions=evaluation_versions,
-            is_roster_complete=is_roster_complete,
-            now_seconds=now_seconds,
-        )
+        # A replica that is about to be taken over may hold any version.
+        is_complete = is_roster_complete and not takeover_times
+        result = self._allocator.update_plans(demands, now_seconds, is_roster_complete=is_complete)
         changed_addresses: list[str] = []
         for key in dict.fromkeys([*changed_keys, *result.changed_addresses]):
             if (replica := self._replicas.get(key)) is None:
                 changed_addresses.append(key)
                 continue
             if replica.is_planned:
-                replica.plan = self._planner.get_plan(key)
+                replica.plan = self._allocator.get_plan(key)
             changed_addresses += replica.reports
         return result._replace(
             changed_addresses=changed_addresses,
-            unplaceable_versions=_omit_placeable_versions(
-                result.unplaceable_versions, (self._replicas[key] for key in takeover_times)
-            ),
-            next_planning_seconds=min(
-                [result.next_planning_seconds, *takeover_times.values(), *failover_times.values()]
+            next_round_seconds=min(
+                [result.next_round_seconds, *takeover_times.values(), *failover_times.values()]
             ),
         )
 
@@ -358,7 +271,7 @@ class ReplicaPlanner:
         """Pass the replica to the planner; return whether its hosts' assignment has changed."""
         replica = self._replicas[key]
         previous = replica.plan, replica.leader_address
-        hosts = select_hosts(replica.list_eligible_hosts())
+        hosts = select_hosts(replica.reports.values())
         leader = find_leader(hosts)
         count = leader.state.partition.count if leader else 0
         members = [report for p, report in hosts.items() if p.index and p.count == count]
@@ -382,21 +295,14 @@ class ReplicaPlanner:
             is_follower = leader.address in replica.follower_addresses
             adopts_plan = leader.address in replica.adopting_addresses or not replica.is_planned
             report = replace(fold_reports(leader, members), address=key)
-            is_acknowledged = all(item.plan.sequence == leader.plan.sequence for item in members)
-            if is_follower and not adopts_plan and not is_acknowledged:
-                report = replace(
-                    report, plan=replace(report.plan, sequence=_UNACKNOWLEDGED_SEQUENCE)
-                )
-            self._planner.update_host(report, is_follower=is_follower, adopts_plan=adopts_plan)
-            replica.is_planned, replica.plan = True, self._planner.get_plan(key)
+            self._allocator.update_host(report, is_follower=is_follower, adopts_plan=adopts_plan)
+            replica.is_planned, replica.plan = True, self._allocator.get_plan(key)
         elif replica.is_planned:
-            self._planner.remove_host(key)
+            self._allocator.remove_host(key)
             replica.is_planned, replica.plan = False, None
         has_new_follower = bool(replica.adopting_addresses)
         replica.adopting_addresses.clear()
         replica.leader_address = leader_address
-        if leader is not None and leader_address and leader.address != replica.last_leader_host:
-            replica.last_leader_host = ""
         if not replica.reports:
             del self._replicas[key]
             return False

@@ -1,24 +1,21 @@
-"""One origin's list of live hosts, with a change log that readers follow. No I/O."""
+"""One origin's list of live hosts, and the routing table that follows from it. No I/O."""
 
 import itertools
-import secrets
 from collections import OrderedDict
 
-from weightcast.fleet.messages import ChangeCursor, HostReport
+from weightcast.fleet.messages import HostReport
+from weightcast.fleet.routing_table import RoutingTable
 from weightcast.fleet.timing import compute_silence_timeout
 
-MAX_REMOVED_COUNT = 4096  # A reader that has missed more removals gets a snapshot.
+MAX_REMOVED_COUNT = 4096
 
 
 class Roster:
     def __init__(self) -> None:
         self.reports: dict[str, HostReport] = {}
-        self._log_id = secrets.token_hex(8)
-        self._sequence = 0
-        self._min_readable_sequence = 0
-        # Each is ordered by its values, so a reader or a sweep touches only what it returns.
-        self._change_sequences: OrderedDict[str, int] = OrderedDict()
-        self._removal_sequences: OrderedDict[str, int] = OrderedDict()
+        self.routes = RoutingTable()
+        self._removed_addresses: OrderedDict[str, None] = OrderedDict()
+        # Ordered by its values, so a sweep touches only what it returns.
         self._heartbeat_times: OrderedDict[str, float] = OrderedDict()
         # The last report of each removed host that may be about to return.
         self._departures: dict[str, tuple[HostReport, float]] = {}  # With its heartbeat's time.
@@ -26,10 +23,6 @@ class Roster:
         # timeout follows only once they have all been heard again.
         self._peak_host_count = 0
         self._peak_seconds = 0.0
-
-    @property
-    def cursor(self) -> ChangeCursor:
-        return ChangeCursor(self._log_id, self._sequence)
 
     def record_report(self, report: HostReport, now_seconds: float) -> bool:
         """Return whether `report` differs from the host's last one."""
@@ -39,20 +32,20 @@ class Roster:
         if self.reports.get(address) == report:
             return False
         self.reports[address] = report
-        self._sequence += 1
-        self._removal_sequences.pop(address, None)
+        self.routes.set_host(report)
+        self._removed_addresses.pop(address, None)
         self._departures.pop(address, None)
-        self._change_sequences[address] = self._sequence
-        self._change_sequences.move_to_end(address)
         return True
 
     def remove_host(self, address: str) -> None:
         self._departures[address] = self.reports.pop(address), self._heartbeat_times.pop(address)
-        del self._change_sequences[address]
-        self._sequence += 1
-        self._removal_sequences[address] = self._sequence
-        if len(self._removal_sequences) > MAX_REMOVED_COUNT:
-            _, self._min_readable_sequence = self._removal_sequences.popitem(last=False)
+        self.routes.remove_host(address)
+        self._removed_addresses[address] = None
+        if len(self._removed_addresses) > MAX_REMOVED_COUNT:
+            self.routes.forget_host(self._removed_addresses.popitem(last=False)[0])
+
+    def list_removed_addresses(self) -> list[str]:
+        return list(self._removed_addresses)
 
     def list_departed_reports(self) -> list[HostReport]:
         return [report for report, _ in self._departures.values()]
@@ -72,16 +65,3 @@ class Roster:
             lambda item: now_seconds - item[1] > timeout_seconds, self._heartbeat_times.items()
         )
         return [address for address, _ in silent_items]
-
-    def read_changes(self, cursor: ChangeCursor) -> tuple[bool, list[HostReport], list[str]]:
-        """Return whether this is a snapshot, the changed reports, and the removed addresses."""
-        if cursor.log_id != self._log_id or cursor.sequence < self._min_readable_sequence:
-            return True, list(self.reports.values()), list(self._removal_sequences)
-        changed_addresses = _list_keys_after(self._change_sequences, cursor.sequence)
-        removed_addresses = _list_keys_after(self._removal_sequences, cursor.sequence)
-        return False, [self.reports[address] for address in changed_addresses], removed_addresses
-
-
-def _list_keys_after(sequences: OrderedDict[str, int], sequence: int) -> list[str]:
-    items = itertools.takewhile(lambda item: item[1] > sequence, reversed(sequences.items()))
-    return [key for key, _ in items]

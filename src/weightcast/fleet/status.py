@@ -7,8 +7,13 @@ from collections.abc import Collection
 
 import msgspec
 
-from weightcast.config import MAX_VERSION_LAG, parse_address
-from weightcast.errors import AuthenticationError, ConnectionFailedError, WeightcastError
+from weightcast.config import DEFAULT_MODEL, MAX_VERSION_LAG, parse_address
+from weightcast.errors import (
+    AuthenticationError,
+    ConnectionFailedError,
+    ModelNotFoundError,
+    WeightcastError,
+)
 from weightcast.fleet.messages import (
     HostReport,
     OriginHealth,
@@ -22,7 +27,7 @@ from weightcast.fleet.replicas import find_standby_addresses, find_standby_membe
 from weightcast.fleet.timing import ORIGIN_REPLY_TIMEOUT_SECONDS
 from weightcast.transport.persistent import OriginConnections, PersistentConnection
 from weightcast.transport.resolver import resolve_host
-from weightcast.versions.state import HostState
+from weightcast.versions.state import HostState, WorkerState
 
 SNAPSHOT_TIMEOUT_SECONDS = 10.0
 
@@ -49,6 +54,7 @@ class VersionStatus(msgspec.Struct):
     pin_count: int = 0
     session_count: int = 0
     keeping_worker_count: int = 0
+    own_engine_count: int = 0
 
 
 class HostStatus(msgspec.Struct):
@@ -68,6 +74,7 @@ class HostStatus(msgspec.Struct):
     # Structs that are arrays on the wire are objects here.
     versions: list[dict[str, object]]
     workers: list[dict[str, object]]
+    own_engines: list[dict[str, object]] = []
 
 
 class FleetTotals(msgspec.Struct):
@@ -91,6 +98,17 @@ class FleetTotals(msgspec.Struct):
     handoff_count: int
     abort_counts: dict[str, int]
     refusing_host_counts: dict[str, int]  # By refusal code.
+    own_engine_count: int = 0
+    failing_own_engine_count: int = 0  # Those that fail or hang.
+
+
+class ModelStatus(msgspec.Struct):
+    name: str
+    head_version: int
+    base_model: str = ""  # Only an adapter has one. It runs on that model's workers.
+    totals: FleetTotals | None = None  # None for an adapter, and with `error`.
+    failures: list[FailureStatus] = []
+    error: str = ""
 
 
 class FleetStatus(msgspec.Struct):
@@ -104,6 +122,8 @@ class FleetStatus(msgspec.Struct):
     hosts: list[HostStatus]  # By address.
     departed_hosts: list[str]  # Disconnected or silent, the most recent last.
     replicas: list[ReplicaStatus]  # By name.
+    model: str = DEFAULT_MODEL  # The other fields, but for `models`, describe it.
+    models: list[ModelStatus] = []  # By name. Empty unless all of several models were read.
 
 
 def summarize_totals(reports: list[HostReport], head_version: int) -> FleetTotals:
@@ -111,8 +131,8 @@ def summarize_totals(reports: list[HostReport], head_version: int) -> FleetTotal
     workers = [worker for state in states for worker in state.workers]
     abort_counts: Counter[str] = Counter()
     for worker in workers:
-        if worker.abort_counts:
-            abort_counts.update(worker.abort_counts)
+        if worker.counters.abort_counts:
+            abort_counts.update(worker.counters.abort_counts)
     refusing_counts = Counter(filter(None, map(HostState.get_service_refusal_code, states)))
     standby_members = find_standby_member_addresses(reports)  # Their error is the refused link.
     standby_addresses = find_standby_addresses(reports) | standby_members
@@ -132,11 +152,13 @@ def summarize_totals(reports: list[HostReport], head_version: int) -> FleetTotal
         active_count=sum(worker.active_count for worker in workers),
         capacity=sum(worker.capacity for worker in workers),
         resident_bytes=sum(state.resident_bytes for state in states),
-        step_count=sum(worker.step_count for worker in workers),
-        completed_count=sum(worker.completed_count for worker in workers),
-        handoff_count=sum(worker.handoff_count for worker in workers),
+        step_count=sum(worker.counters.step_count for worker in workers),
+        completed_count=sum(worker.counters.completed_count for worker in workers),
+        handoff_count=sum(worker.counters.handoff_count for worker in workers),
         abort_counts=dict(abort_counts.most_common()),
         refusing_host_counts=dict(refusing_counts.most_common()),
+        own_engine_count=sum(len(state.own_engines) for state in states),
+        failing_own_engine_count=sum(bool(e.error) for s in states for e in s.own_engines),
     )
 
 
@@ -156,10 +178,13 @@ def summarize_versions(
                 get_row(worker.kept_version).keeping_worker_count += 1
             if worker.copies_weights and worker.loaded_version:
                 get_row(worker.loaded_version).pin_count += worker.active_count
+        for engine in report.state.own_engines:
+            if engine.loaded_version:
+                get_row(engine.loaded_version).own_engine_count += 1
         for resident in report.state.versions:
             row = get_row(resident.version)
             row.resident_host_count += 1
-            row.retaining_host_count += resident.version in report.plan.retained_versions
+            row.retaining_host_count += resident.version in report.plan.slot_versions
             row.evicting_host_count += resident.is_evicting
             row.pin_count += resident.pin_count
     return [rows[version] for version in sorted(rows)]
@@ -203,6 +228,7 @@ def _compute_lag(state: HostState, head_version: int, standby_addresses: Collect
         for w in state.workers
         if not (w.is_draining or w.kept_version or w.address in standby_addresses)
     ]
+    serving_versions += (engine.loaded_version for engine in state.own_engines)
     return head_version - min([state.current_version, *serving_versions])
 
 
@@ -224,31 +250,59 @@ def _summarize_host(
         resident_bytes=state.resident_bytes,
         pin_count=sum(resident.pin_count for resident in state.versions)
         + sum(w.active_count for w in state.workers if w.copies_weights and w.loaded_version),
-        retained_versions=report.plan.retained_versions,
+        retained_versions=report.plan.slot_versions,
         versions=list(map(msgspec.structs.asdict, state.versions)),
-        workers=[
-            msgspec.structs.asdict(worker) | {"refusal_code": state.get_worker_refusal_code(worker)}
-            for worker in state.workers
-        ],
+        workers=[_summarize_worker(state, worker) for worker in state.workers],
+        own_engines=list(map(msgspec.structs.asdict, state.own_engines)),
     )
 
 
-async def read_fleet_status(origins: OriginConnections) -> FleetStatus:
+def _summarize_worker(state: HostState, worker: WorkerState) -> dict[str, object]:
+    fields = msgspec.structs.asdict(worker)
+    del fields["counters"]
+    return fields | {
+        **msgspec.structs.asdict(worker.counters),
+        "refusal_code": state.get_worker_refusal_code(worker),
+        "loads": list(map(msgspec.structs.asdict, worker.loads)),
+        "loading_version": worker.loading_version,
+        "loaded_version": worker.loaded_version,
+        "unloading_version": worker.unloading_version,
+    }
+
+
+async def read_roster(origins: OriginConnections) -> tuple[RosterUpdate, list[OriginStatus]]:
     """Read the roster of the origin that hosts follow. One reachable origin is enough."""
     results = await asyncio.gather(*map(_read_health, origins))
-    index = select_origin([r.summary if isinstance(r, OriginHealth) else None for r in results])
-    if index is None:
-        is_rejected = all(isinstance(result, AuthenticationError) for result in results)
-        error_type = AuthenticationError if is_rejected else ConnectionFailedError
-        raise error_type("no origin answered: " + "; ".join(map(str, results)))
-    update = await origins[index].call(
-        ReadRoster(), RosterUpdate, timeout_seconds=SNAPSHOT_TIMEOUT_SECONDS
-    )
-    origin_statuses = [
+    while True:
+        index = _select_status_origin(results)
+        try:
+            update = await origins[index].call(
+                ReadRoster(), RosterUpdate, timeout_seconds=SNAPSHOT_TIMEOUT_SECONDS
+            )
+            break
+        except WeightcastError as error:  # Its planner may hang while its log answers.
+            results[index] = error
+    return update, [
         _summarize_origin(origin.address, result)
         for origin, result in zip(origins, results, strict=True)
     ]
-    return summarize_fleet(update, origin_statuses)
+
+
+async def read_fleet_status(origins: OriginConnections) -> FleetStatus:
+    status = summarize_fleet(*await read_roster(origins))
+    status.model = origins.config.model
+    return status
+
+
+def _select_status_origin(results: list[OriginHealth | WeightcastError]) -> int:
+    index = select_origin([r.summary if isinstance(r, OriginHealth) else None for r in results])
+    if index is None:
+        if missing := [result for result in results if isinstance(result, ModelNotFoundError)]:
+            raise missing[0]
+        is_rejected = all(isinstance(result, AuthenticationError) for result in results)
+        error_type = AuthenticationError if is_rejected else ConnectionFailedError
+        raise error_type("no origin answered: " + "; ".join(map(str, results)))
+    return index
 
 
 def _summarize_origin(address: str, health: OriginHealth | WeightcastError) -> OriginStatus:

@@ -1,4 +1,4 @@
-"""A gateway's copy of the roster: one snapshot, then increments."""
+"""A gateway's copy of the routing table: one snapshot, then increments."""
 
 import asyncio
 import logging
@@ -11,29 +11,30 @@ from weightcast.errors import WeightcastError
 from weightcast.fleet.messages import (
     ChangeCursor,
     HostReport,
-    ReadRoster,
+    LogState,
     ReadRosterSummary,
+    ReadRoutes,
     RequestVersion,
     RosterSummary,
-    RosterUpdate,
+    RouteUpdate,
     VersionPlacement,
+    WorkerLoads,
 )
 from weightcast.fleet.origin_selection import (
     find_cluster_id,
     list_unreachable_indexes,
     select_origin,
 )
-from weightcast.fleet.timing import ORIGIN_REPLY_TIMEOUT_SECONDS, compute_silence_timeout
+from weightcast.fleet.routing_table import merge_changes
+from weightcast.fleet.timing import compute_planner_timeout, compute_silence_timeout
 from weightcast.log.entry import ClusterSettings
 from weightcast.system.runtime import wait_for_event
-from weightcast.transport.persistent import OriginConnections
+from weightcast.transport.persistent import OriginConnections, PersistentConnection
 
 logger = logging.getLogger(__name__)
 
 POLL_WAIT_SECONDS = 0.5
 RETRY_DELAY_SECONDS = 0.1
-POLL_GAP_SECONDS_PER_HOST = 2e-5  # Batches increments: 0.2 s apart at 10,000 hosts.
-MIN_POLL_GAP_SECONDS = 0.002
 
 
 class FleetView:
@@ -45,18 +46,22 @@ class FleetView:
     """
 
     def __init__(self, origins: OriginConnections) -> None:
-        self.hosts: dict[str, HostReport] = {}  # By agent address.
+        self.hosts: dict[str, HostReport] = {}  # By agent address. They have no counters.
         self.cluster_id = ""
         self.head_version = 0
         self.is_settled = False  # As in the last RosterSummary.
         self.revoked_versions: tuple[int, ...] = ()
         self.settings: ClusterSettings | None = None
+        self.on_loads: Callable[[str, WorkerLoads], object] = lambda address, loads: None
+        self.on_update: Callable[[], object] = lambda: None
         self._origins = origins
+        self._planners: list[PersistentConnection] = []  # While it runs.
         self._update_seconds = time.monotonic()
         self._summaries: list[RosterSummary | None] = [None] * len(origins)
         self._selected_index: int | None = None
         self._selection_events = [asyncio.Event() for _ in origins]
         self._cursor = ChangeCursor()
+        self._log = LogState()  # As of `_cursor`.
         # Hosts that were missing from the last snapshot may still be connecting to its origin.
         self._unconfirmed_addresses: set[str] = set()
         self._confirmation_deadline = 0.0
@@ -70,7 +75,12 @@ class FleetView:
 
     @property
     def is_stale(self) -> bool:
-        return self.age_seconds > POLL_WAIT_SECONDS + ORIGIN_REPLY_TIMEOUT_SECONDS
+        return self.age_seconds > POLL_WAIT_SECONDS + self._timeout_seconds
+
+    @property
+    def _timeout_seconds(self) -> float:
+        host_counts = (summary.host_count for summary in self._summaries if summary)
+        return compute_planner_timeout(max(host_counts, default=0))
 
     def add_host_callback(self, callback: Callable[[str, HostReport | None], object]) -> None:
         """Call `callback(address, report)` for each change; `report` is None if the host left."""
@@ -82,7 +92,8 @@ class FleetView:
         return reports
 
     async def run(self) -> None:
-        async with asyncio.TaskGroup() as tasks:
+        async with self._origins.dial_planners() as planners, asyncio.TaskGroup() as tasks:
+            self._planners = list(planners)
             for index in range(len(self._origins)):
                 tasks.create_task(self._poll_origin(index))
 
@@ -92,40 +103,36 @@ class FleetView:
         is_evaluation: bool = False,
         engine_fingerprint: bytes = b"",
         unreachable_worker_addresses: tuple[str, ...] = (),
-    ) -> str:
-        """Ask for a holder of `version`; repeat about once a second while waiting for it.
-
-        Returns the cause if the planner answers that no host can hold it, or an empty string.
-        """
+    ) -> VersionPlacement:
+        """Ask for a holder of `version`; repeat about once a second while waiting for it."""
         message = RequestVersion(
             version, is_evaluation, engine_fingerprint, unreachable_worker_addresses
         )
         selected_index = self._selected_index
         for index, summary in enumerate(self._summaries):
             if index != selected_index and summary and summary.cluster_id == self.cluster_id:
-                self._origins[index].send(message)
+                self._planners[index].send(message)
         if selected_index is None:
-            return ""
+            return VersionPlacement()
         message = replace(message, relay_indexes=list_unreachable_indexes(self._summaries))
         try:
-            placement = await self._origins[selected_index].call(
-                message, VersionPlacement, timeout_seconds=ORIGIN_REPLY_TIMEOUT_SECONDS
+            return await self._planners[selected_index].call(
+                message, VersionPlacement, timeout_seconds=self._timeout_seconds
             )
         except WeightcastError as error:
             logger.info("cannot reach the planner: version=%d error=%r", version, str(error))
-            return ""
-        return placement.refusal
+            return VersionPlacement()
 
     async def _poll_origin(self, index: int) -> None:
-        origin, selected = self._origins[index], self._selection_events[index]
-        timeout_seconds = POLL_WAIT_SECONDS + ORIGIN_REPLY_TIMEOUT_SECONDS
+        origin, selected = self._planners[index], self._selection_events[index]
         while True:
+            timeout_seconds = POLL_WAIT_SECONDS + self._timeout_seconds
             summary: RosterSummary | None
             try:
                 if selected.is_set():
-                    message = ReadRoster(self._cursor, POLL_WAIT_SECONDS)
+                    message = ReadRoutes(self._cursor, POLL_WAIT_SECONDS)
                     update = await origin.call(
-                        message, RosterUpdate, timeout_seconds=timeout_seconds
+                        message, RouteUpdate, timeout_seconds=timeout_seconds
                     )
                     summary = update.summary
                     is_current = selected.is_set() and message.cursor == self._cursor
@@ -139,11 +146,11 @@ class FleetView:
                 summary = None
             self._record_summary(index, summary)
             if summary is None or summary.cluster_id != self.cluster_id:
-                await asyncio.sleep(RETRY_DELAY_SECONDS)
-            elif selected.is_set():
-                gap_seconds = POLL_GAP_SECONDS_PER_HOST * summary.host_count
-                await asyncio.sleep(max(MIN_POLL_GAP_SECONDS, gap_seconds))
-            else:
+                if selected.is_set():
+                    await asyncio.sleep(RETRY_DELAY_SECONDS)
+                else:  # The first origin to answer may be selected once a majority agrees.
+                    await wait_for_event(selected, RETRY_DELAY_SECONDS)
+            elif not selected.is_set():  # The planner paces its batches.
                 await wait_for_event(selected, POLL_WAIT_SECONDS)
 
     def _record_summary(self, index: int, summary: RosterSummary | None) -> None:
@@ -164,32 +171,36 @@ class FleetView:
         for address in list(self.hosts):
             self._set_host(address, None)
 
-    def _apply_update(self, update: RosterUpdate) -> None:
+    def _apply_update(self, update: RouteUpdate) -> None:
+        changes = merge_changes(update.snapshot, update.batches)
         self._cursor = update.cursor
+        self._log = log = changes.log or self._log
         self._update_seconds = time.monotonic()
         # A recovering origin may be behind. A restore of the log can lower the head.
         self.is_settled = update.summary.is_settled
-        if update.summary.is_settled or update.head_version > self.head_version:
-            self.head_version = update.head_version
-        self.revoked_versions = update.revoked_versions
-        self.settings = update.settings or self.settings
-        if update.is_snapshot:
+        if update.summary.is_settled or log.head_version > self.head_version:
+            self.head_version = log.head_version
+        self.revoked_versions = log.revoked_versions
+        candidates = filter(None, (log.settings, self.settings))  # That origin may be behind.
+        self.settings = max(candidates, key=lambda item: item.pin_change_count, default=None)
+        if update.snapshot:
             self._departed_reports = update.departed_reports
             self._unconfirmed_addresses = set(self.hosts)
             self._confirmation_deadline = time.monotonic() + compute_silence_timeout(
                 len(self.hosts)
             )
-        for report in update.reports:
-            self._unconfirmed_addresses.discard(report.address)
-            is_member = report.cluster_id in ("", self.cluster_id)
-            self._set_host(report.address, report if is_member else None)
-        for address in update.removed_addresses:
-            self._set_host(address, None)
+        for address, report in changes.routes.items():
+            self._unconfirmed_addresses.discard(address)
+            is_member = report is not None and report.cluster_id in ("", self.cluster_id)
+            self._set_host(address, report if is_member else None)
+        for address, loads in changes.loads.items():
+            self.on_loads(address, loads)
         is_complete = update.summary.is_settled and time.monotonic() > self._confirmation_deadline
         if is_complete:
             for address in sorted(self._unconfirmed_addresses):
                 self._set_host(address, None)
             self._unconfirmed_addresses.clear()
+        self.on_update()
 
     def _set_host(self, address: str, report: HostReport | None) -> None:
         if report == self.hosts.get(address):

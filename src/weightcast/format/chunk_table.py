@@ -14,6 +14,7 @@ from weightcast.format.partition import WHOLE_VERSION, Partition
 CHECKSUM_SIZE = 16
 ROW_SIZE = 2 * DIGEST_SIZE + CHECKSUM_SIZE
 _NO_CHECKSUM = bytes(CHECKSUM_SIZE)
+_NO_HASHES = bytes(ROW_SIZE - DIGEST_SIZE)  # The rest of a row of format 1.
 _TABLE_KEY = b"weightcast chunk table digest v2"
 
 
@@ -77,12 +78,12 @@ class ChunkTable:
 
     def compute_digests(self, partition: Partition = WHOLE_VERSION) -> UploadDigests:
         """Only the rows of the files of `partition` count."""
-        rows, manifest = bytes(self.rows), self._manifest
-        chunk_digests = [rows[i : i + DIGEST_SIZE] for i in range(0, len(rows), ROW_SIZE)]
-        digest = compute_version_digest(manifest, chunk_digests, partition)
+        rows, manifest = memoryview(self.rows), self._manifest
+        digest = compute_version_digest(manifest, self._list_digests(partition), partition)
         is_partitioned = manifest.partition_count > 1
-        if not is_partitioned and rows == b"".join(
-            item.ljust(ROW_SIZE, b"\0") for item in chunk_digests
+        starts = range(0, len(rows), ROW_SIZE)
+        if not is_partitioned and all(
+            self.rows.startswith(_NO_HASHES, i + DIGEST_SIZE) for i in starts
         ):
             return UploadDigests(digest, "")
         hasher = blake3(key=_TABLE_KEY)
@@ -101,3 +102,15 @@ class ChunkTable:
         if (count := self._manifest.partition_count) == 1:
             return ()
         return tuple(self.compute_digests(Partition(index, count)) for index in range(count))
+
+    def _list_digests(self, partition: Partition) -> list[bytes]:
+        """Those of other partitions are empty, so that all partitions take about one pass."""
+        digests, rows = [b""] * self._layout.chunk_count, memoryview(self.rows)
+        for file_index, file in enumerate(self._manifest.files):
+            if file.is_in_partition(partition):
+                indexes = self._layout.get_file_chunks(file_index)
+                part = bytes(rows[indexes.start * ROW_SIZE : indexes.stop * ROW_SIZE])
+                digests[indexes.start : indexes.stop] = [
+                    part[i : i + DIGEST_SIZE] for i in range(0, len(part), ROW_SIZE)
+                ]
+        return digests

@@ -14,12 +14,12 @@ from weightcast.format.partition import MAX_PARTITION_COUNT, Partition
 MANIFEST_FORMAT_VERSION = 2  # Format 1 has no partitions and no ranks.
 MIN_CHUNK_SIZE = 256 * KIB
 MAX_CHUNK_SIZE = 16 * MIB
-MAX_CHUNK_COUNT = 1 << 19
-MAX_FILE_COUNT = 4096
+MAX_VERSION_SIZE = 16384 * GIB
+MAX_FILE_COUNT = 8192  # Tensors of MAX_VERSION_SIZE fill 4,096 files, and each rank can add one.
+MAX_CHUNK_COUNT = MAX_VERSION_SIZE // MAX_CHUNK_SIZE + MAX_FILE_COUNT
 MAX_FILE_NAME_BYTES = 255
 MAX_EXTENT_COUNT = 65536
 MAX_RANK_COUNT = 1 << 20
-MAX_VERSION_SIZE = 4096 * GIB
 UPDATE_ID_LENGTH = 32
 
 
@@ -70,6 +70,11 @@ class ChunkRange(NamedTuple):
     file_index: int
     offset: int
     length: int
+
+    def split_range(self, max_length: int) -> list["ChunkRange"]:
+        end = self.offset + self.length
+        offsets = range(self.offset, end, max_length)
+        return [ChunkRange(self.file_index, item, min(max_length, end - item)) for item in offsets]
 
 
 RangeReader = Callable[[ChunkRange, memoryview], None]  # Fills the buffer with the range.

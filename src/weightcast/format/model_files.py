@@ -13,6 +13,12 @@ INDEX_SUFFIX = ".safetensors.index.json"
 CONFIGURATION_NAME = "config.json"
 ADAPTER_CONFIGURATION_NAME = "adapter_config.json"
 GENERATION_CONFIGURATION_NAME = "generation_config.json"
+QUANTIZATION_FILE_NAMES = (
+    "hf_quant_config.json",
+    "quant_config.json",
+    "quantization_config.json",
+    "quantize_config.json",
+)
 ADAPTER_STEM = "adapter_model"
 BASE_MODEL_NAME = "base_model.json"  # The publisher adds it to an adapter.
 # Older checkpoints store these constants. Loaders compute them, and a `state_dict` omits them.

@@ -31,6 +31,9 @@ class Partition(msgspec.Struct, frozen=True, array_like=True, order=True):
     def is_whole(self) -> bool:
         return self.count == 1
 
+    def includes(self, other: "Partition") -> bool:
+        return self.is_whole or self == other
+
 
 WHOLE_VERSION = Partition(0, 1)  # Every file, however many partitions the version has.
 

@@ -11,6 +11,7 @@ from fnmatch import fnmatchcase
 from pathlib import Path
 from typing import Any
 from unittest import mock
+from urllib.parse import urlsplit
 
 import torch
 from torch.distributed.tensor import DTensor
@@ -22,6 +23,7 @@ from weightcast.errors import ConfigurationError
 from weightcast.frameworks.casting import NamedTensors, cast_tensors, parse_dtype
 from weightcast.frameworks.trl_rollouts import WeightcastRolloutLoop
 from weightcast.publisher.publisher import Publisher
+from weightcast.transport.plaintext import check_http_host
 
 __all__ = ["WeightcastGRPOTrainer", "WeightcastRolloutLoop"]
 
@@ -61,6 +63,8 @@ class WeightcastGRPOTrainer(async_grpo_trainer.AsyncGRPOTrainer):  # type: ignor
         config.require_origins()
         config.require_secret("publish_token")
         config.require_secret("api_key")
+        if (url := urlsplit(str(gateway_url))).scheme == "http":
+            check_http_host(config, url.geturl(), url.hostname or "")
         if audit_path is not None:
             audit_path = Path(audit_path).absolute()
             audit_path.parent.mkdir(parents=True, exist_ok=True)

@@ -1,16 +1,24 @@
 """The checkpoint engine `weightcast` for verl. Importing this module registers it."""
 
 import asyncio
+import contextlib
 import time
 import uuid
-from collections.abc import AsyncIterator, Sequence
+from collections.abc import AsyncIterator, Iterator, Sequence
 from typing import Any
 
+import torch
 from verl.checkpoint_engine import CheckpointEngine, CheckpointEngineRegistry
-from verl.utils.device import get_device_id, get_device_name, get_torch_device
 
-from weightcast.errors import ConfigurationError, OperationTimeoutError, RequestRefusedError
-from weightcast.frameworks.casting import NamedTensors, cast_tensors, parse_dtype
+from weightcast.errors import (
+    ConfigurationError,
+    OperationTimeoutError,
+    RequestRefusedError,
+    WeightcastError,
+)
+from weightcast.frameworks.casting import cast_tensors, parse_dtype
+from weightcast.frameworks.verl_flushes import Flush, encode_flush, split_into_buckets
+from weightcast.frameworks.verl_shards import export_shards
 from weightcast.publisher.distributed import DistributedPublisher
 from weightcast.versions.local import LocalVersions
 from weightcast.versions.pin import VersionPin
@@ -24,7 +32,7 @@ _ArgumentsByRank = dict[str, list[Any]]
 class WeightcastCheckpointEngine(CheckpointEngine):  # type: ignore[misc]
     """Every trainer rank publishes a part, and every rollout worker reads its host's agent.
 
-    verl passes `bucket_size` and `is_master`, which are unused. The other arguments come from
+    verl passes `bucket_size` and `is_master`. The other arguments come from
     `engine_kwargs.weightcast`; docs/verl.md describes them.
     """
 
@@ -40,6 +48,9 @@ class WeightcastCheckpointEngine(CheckpointEngine):  # type: ignore[misc]
         dtype: str | None = None,
         keep_dtype: str | Sequence[str] = (),
         extra_files: str | None = None,
+        shard_export: bool = False,
+        device_copy: bool | None = None,
+        wire_format: str = "named_tensors",
         timeout_seconds: float = 600.0,
     ) -> None:
         if allow_mixed_versions is not True:
@@ -47,6 +58,17 @@ class WeightcastCheckpointEngine(CheckpointEngine):  # type: ignore[misc]
                 "verl continues a trajectory on the new weights after each sync, so one output can "
                 "mix versions: accept that with engine_kwargs.weightcast.allow_mixed_versions=true"
             )
+        if wire_format not in ("named_tensors", "delta_flush"):
+            raise ConfigurationError(f"{wire_format=} is not named_tensors or delta_flush")
+        if shard_export and (dtype not in (None, "bfloat16") or keep_dtype or not extra_files):
+            raise ConfigurationError(
+                "shard_export=true needs extra_files, for the checkpoint's tensor names, and makes "
+                f"every tensor bfloat16: got {extra_files=}, {dtype=}, {keep_dtype=}"
+            )
+        self.send_weights_takes_engine = shard_export
+        self.wire_format = wire_format
+        self._device_copy = device_copy
+        self._bucket_size = bucket_size
         self._agent_directory = agent_directory
         self._dtype = parse_dtype(dtype)
         self._keep_patterns = [keep_dtype] if isinstance(keep_dtype, str) else list(keep_dtype)
@@ -54,6 +76,8 @@ class WeightcastCheckpointEngine(CheckpointEngine):  # type: ignore[misc]
         self._timeout_seconds = timeout_seconds
         self._publisher: DistributedPublisher | None = None  # On a trainer rank.
         self._versions: LocalVersions | None = None  # On a rollout worker.
+        self._sent_pin: VersionPin | None = None  # Of the flushes of the sync in progress.
+        self._applied_pin: VersionPin | None = None  # Of the server's weights.
 
     def prepare(self) -> dict[str, Any]:
         return {}
@@ -73,14 +97,21 @@ class WeightcastCheckpointEngine(CheckpointEngine):  # type: ignore[misc]
         self._sync_id = sync_id
 
     def finalize(self) -> None:
-        """The publisher stays open, because its copy is the base of the next delta."""
+        """verl calls it once every worker has succeeded. The publisher keeps its base."""
+        if self._sent_pin is not None:
+            self._applied_pin, self._sent_pin = self._sent_pin, None
 
-    async def send_weights(self, weights: NamedTensors, global_steps: int | None = None) -> None:
-        """Return once the weights are copied. `weights` runs its collectives on this thread."""
+    async def send_weights(self, weights: Any, global_steps: int | None = None) -> None:
+        """Return once the weights are copied. `weights` runs its collectives on this thread.
+
+        With `shard_export` it is the training engine, and otherwise a generator of whole tensors.
+        """
         is_first_sync = self._publisher is None
-        self._publisher = self._publisher or DistributedPublisher()
+        self._publisher = self._publisher or DistributedPublisher(device_copy=self._device_copy)
         future = self._publisher.publish_async(
-            cast_tensors(weights, self._dtype, self._keep_patterns),
+            export_shards(weights)
+            if self.send_weights_takes_engine
+            else cast_tensors(weights, self._dtype, self._keep_patterns),
             {"global_steps": global_steps, "sync_id": self._sync_id},
             extra_files=self._extra_files,
             timeout_seconds=self._timeout_seconds,
@@ -88,33 +119,61 @@ class WeightcastCheckpointEngine(CheckpointEngine):  # type: ignore[misc]
         if is_first_sync:  # A wrong token or schema then fails the job at once, with its cause.
             await asyncio.wrap_future(future)
 
-    async def receive_weights(
+    def receive_weights(
         self, global_steps: int | None = None
-    ) -> AsyncIterator[tuple[str, Any]]:
+    ) -> AsyncIterator[tuple[str, Any]] | Iterator[tuple[Flush, bool]]:
         """Yield verified copies on this worker's device. verl reads them after this has ended."""
-        has_accelerator = get_torch_device().is_available()
-        device = f"{get_device_name()}:{get_device_id()}" if has_accelerator else "cpu"
-        # It stays open, or else `weightcast status` would report a host without a worker.
-        self._versions = self._versions or LocalVersions(self._agent_directory)
-        with await self._wait_for_sync(self._versions, global_steps) as pin:
-            if pin.partition.count > 1:
-                raise ConfigurationError(
-                    f"the agent holds partition={pin.partition}, but verl needs every tensor"
-                )
+        if self.wire_format == "delta_flush":
+            return self._iterate_flushes(global_steps)
+        return self._iterate_tensors(global_steps)
+
+    async def _iterate_tensors(self, global_steps: int | None) -> AsyncIterator[tuple[str, Any]]:
+        device = _get_device()
+        with await asyncio.to_thread(self._wait_for_sync, global_steps) as pin:
             for name, view in pin.load_tensors().items():
                 tensor = view.to_torch().to(device, copy=True)
                 pin.check()
                 yield name, tensor
 
-    async def _wait_for_sync(self, versions: LocalVersions, global_steps: int | None) -> VersionPin:
+    def _iterate_flushes(self, global_steps: int | None) -> Iterator[tuple[Flush, bool]]:
+        """Until `finalize`, the server's weights are unknown: a flush may fail on any rank."""
+        base_pin, self._applied_pin, device = self._applied_pin, None, _get_device()
+        if self._sent_pin is not None:
+            self._sent_pin.release()
+        self._sent_pin = None
+        try:
+            self._sent_pin = pin = self._wait_for_sync(global_steps)
+            tensors, base = pin.load_tensors(), {}
+            with contextlib.suppress(WeightcastError, OSError):  # The host has evicted it.
+                base = base_pin.load_tensors() if base_pin else {}
+            buckets = list(split_into_buckets(tensors, self._bucket_size))
+            for names in buckets:
+                bucket = {name: tensors[name] for name in names}
+                flush = encode_flush(bucket, base, device)
+                if base and base_pin and not base_pin.is_valid():
+                    flush = encode_flush(bucket, base := {}, device)
+                pin.check()
+                yield flush, names is buckets[-1]
+        finally:
+            if base_pin is not None:
+                base_pin.release()
+
+    def _wait_for_sync(self, global_steps: int | None) -> VersionPin:
         """verl starts no sync before the last has ended, so this one's version becomes current."""
+        # It stays open, or else `weightcast status` would report a host without a worker.
+        self._versions = self._versions or LocalVersions(self._agent_directory)
         deadline = time.monotonic() + self._timeout_seconds
         while True:
             try:
-                pin = versions.pin_current_version()
+                pin = self._versions.pin_current_version()
             except RequestRefusedError as error:
                 cause = str(error)
             else:
+                if pin.partition.count > 1:
+                    pin.release()
+                    raise ConfigurationError(
+                        f"the agent holds partition={pin.partition}, but verl needs every tensor"
+                    )
                 if pin.metadata.get("sync_id") == self._sync_id:
                     return pin
                 pin.release()
@@ -125,4 +184,10 @@ class WeightcastCheckpointEngine(CheckpointEngine):  # type: ignore[misc]
                     f"within timeout_seconds={self._timeout_seconds}: {cause}. See the trainer's "
                     "log and `weightcast status`"
                 )
-            await asyncio.sleep(POLL_INTERVAL_SECONDS)
+            time.sleep(POLL_INTERVAL_SECONDS)
+
+
+def _get_device() -> torch.device:
+    """Without an index, it names the device that verl has selected for this worker."""
+    device = torch.accelerator.current_accelerator() if torch.accelerator.is_available() else None
+    return device or torch.device("cpu")

@@ -1,17 +1,15 @@
 """The entry point of a gateway's child process, which `Supervisor` starts."""
 
-import ctypes
 import os
-import signal
 import sys
 from functools import partial
 
-_PR_SET_PDEATHSIG = 1
+from weightcast.system.parent_process import exit_with_parent
 
 
 def main() -> None:
     # The port must not outlive a killed parent, even while this process is paused or importing.
-    ctypes.CDLL(None).prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
+    exit_with_parent()
     parent_process_id, process_index, encoded_arguments = sys.argv[1:]
     if os.getppid() != int(parent_process_id):
         return

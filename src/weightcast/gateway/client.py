@@ -1,9 +1,12 @@
 """The asynchronous Python client: a gateway's routing and resumption inside the caller."""
 
+import asyncio
 from collections.abc import AsyncIterator, Sequence
-from contextlib import AsyncExitStack, asynccontextmanager, suppress
+from contextlib import asynccontextmanager, suppress
 from dataclasses import dataclass, field
 from typing import Any, Self
+
+from msgspec.structs import replace
 
 from weightcast.api.requests import (
     DEFAULT_COMPLETION_MAX_TOKENS,
@@ -18,15 +21,13 @@ from weightcast.api.responses import JsonObject, format_tokenization
 from weightcast.api.resume_token import derive_signing_key
 from weightcast.api.sample_group import SampleGroup
 from weightcast.api.trajectory import TokenBatch
-from weightcast.config import TlsConfig, load_config
+from weightcast.config import DEFAULT_MODEL, TlsConfig, load_config
 from weightcast.errors import (
     ConfigurationError,
-    ErrorCode,
     GenerationError,
     InvalidRequestError,
-    RequestRefusedError,
 )
-from weightcast.gateway.dispatcher import Dispatcher, open_dispatcher
+from weightcast.gateway.dispatcher_pool import DispatcherPool, split_session_id
 from weightcast.gateway.limits import RoutingLimits
 from weightcast.system.tasks import cancel_tasks, create_logged_task
 
@@ -49,6 +50,7 @@ class Completion:
     response: JsonObject = field(repr=False)
     index: int  # Among the `n` samples of the request.
     worker_id: str
+    weight_model: str = DEFAULT_MODEL
 
     @property
     def audit_record(self) -> JsonObject:
@@ -61,6 +63,10 @@ class Session:
     session_id: str
     weight_version: int
 
+    @property
+    def weight_model(self) -> str:
+        return split_session_id(self.session_id)[0]
+
 
 class Client:
     """Generates on the fleet without a gateway. Reads the environment; arguments override it.
@@ -68,48 +74,49 @@ class Client:
         async with weightcast.Client() as client:
             completion = await client.generate("hello", max_tokens=100)
 
-    A refusal raises RequestRefusedError and an abort RequestAbortedError; both have `code`.
-    Cancelling the calling task cancels the generation.
+    `model` serves the calls that name no other. A refusal raises RequestRefusedError and an
+    abort RequestAbortedError; both have `code`. Cancelling the calling task cancels the generation.
     """
 
     def __init__(
         self,
         origins: str | Sequence[str] | None = None,
         *,
+        model: str = DEFAULT_MODEL,
         fleet_token: str | None = None,
         api_key: str | None = None,
         tls: TlsConfig | None = None,
+        zone: str = RoutingLimits.zone,  # As `gateway --zone`.
         max_concurrent_requests: int = RoutingLimits.max_concurrent_requests,
         worker_timeout_seconds: float = RoutingLimits.worker_timeout_seconds,
         admission_timeout_seconds: float = 10.0,  # Also covers the first contact with the origins.
         resume_timeout_seconds: float = RoutingLimits.resume_timeout_seconds,
     ) -> None:
-        self._config = load_config(origins, fleet_token=fleet_token, api_key=api_key, tls=tls)
+        self._config = load_config(
+            origins, fleet_token=fleet_token, api_key=api_key, tls=tls, model=model
+        )
         self._signing_key = derive_signing_key(self._config)
         self._limits = RoutingLimits(
             max_concurrent_requests,
             worker_timeout_seconds,
             admission_timeout_seconds,
             resume_timeout_seconds,
+            zone,
         )
-        self._dispatcher: Dispatcher | None = None
-        self._routing_error: Exception | None = None
-        self._exit_stack = AsyncExitStack()
+        self._pool: DispatcherPool | None = None
+        self._routing_task: asyncio.Task[None] | None = None
 
     async def __aenter__(self) -> Self:
-        if self._dispatcher is not None:
+        if self._pool is not None:
             raise ConfigurationError("this Client is already open")
-        self._dispatcher = await self._exit_stack.enter_async_context(
-            open_dispatcher(self._config, self._limits)
-        )
-        self._routing_error = None
-        task = create_logged_task(self._run_dispatcher(self._dispatcher))
-        self._exit_stack.push_async_callback(cancel_tasks, [task])
+        self._pool = DispatcherPool(self._config, self._limits)
+        self._routing_task = create_logged_task(self._pool.run())
+        await asyncio.sleep(0)  # A task that is cancelled before it starts cleans nothing up.
         return self
 
     async def __aexit__(self, *exception_info: object) -> None:
-        self._dispatcher = None
-        await self._exit_stack.aclose()
+        self._pool = None
+        await cancel_tasks(filter(None, [self._routing_task]))
 
     async def generate(
         self,
@@ -164,17 +171,28 @@ class Client:
 
     @asynccontextmanager
     async def open_session(
-        self, *, weight_version: int | None = None, min_weight_version: int | None = None
+        self,
+        *,
+        model: str | None = None,
+        weight_version: int | str | None = None,
+        min_weight_version: int | str | None = None,
+        lifetime_seconds: float | None = None,
     ) -> AsyncIterator[Session]:
         """Pin one version for every request that gets the session, until the block ends."""
-        dispatcher = self._get_dispatcher()
-        body = {"weight_version": weight_version, "min_weight_version": min_weight_version}
-        record = await dispatcher.create_session(parse_session_request(body))
+        pool = self._get_pool()
+        body = {
+            "weight_version": weight_version,
+            "min_weight_version": min_weight_version,
+            "lifetime_seconds": lifetime_seconds,
+        }
+        record = await pool.create_session(
+            model or await self._get_own_model(), parse_session_request(body)
+        )
         try:
             yield Session(record.session_id, record.version)
         finally:
             with suppress(GenerationError):  # It has expired, or will.
-                await dispatcher.delete_session(record.session_id)
+                await pool.delete_session(record.session_id)
 
     async def _read_completions(
         self, request: CompletionRequest, body: JsonObject, session: Session | str | None
@@ -187,33 +205,31 @@ class Client:
     async def _run_request(
         self, request: CompletionRequest, session: Session | str | None
     ) -> AsyncIterator[SampleGroup]:
-        group, dispatcher = SampleGroup(request, self._signing_key), self._get_dispatcher()
+        pool = self._get_pool()
         session_id = session.session_id if isinstance(session, Session) else session
+        name = request.requested_model or ("" if session_id else await self._get_own_model())
+        model = await pool.resolve_model(name, session_id)
+        request = replace(request, model=model)
+        if request.has_unresolved_tags:
+            request = await pool.resolve_tags(request)
+        group = SampleGroup(request, self._signing_key)
         try:
             await group.start(
-                lambda trajectory: dispatcher.start(trajectory, session_id),
-                lambda trajectory: dispatcher.start(trajectory, None),
+                lambda trajectory: pool.start(trajectory, session_id),
+                lambda trajectory: pool.start(trajectory, None),
             )
             yield group
         finally:
             group.cancel()
 
-    async def _run_dispatcher(self, dispatcher: Dispatcher) -> None:
-        """Without it the roster freezes and no hung worker is detected, so every request ends."""
-        try:
-            await dispatcher.run()
-        except Exception as error:
-            self._routing_error = error
-            await dispatcher.close()
-            raise
+    async def _get_own_model(self) -> str:
+        """Unlike a request's `model`, it never stands for the default model."""
+        return await self._get_pool().models.find_model(self._config.model)
 
-    def _get_dispatcher(self) -> Dispatcher:
-        if self._dispatcher is None:
+    def _get_pool(self) -> DispatcherPool:
+        if self._pool is None:
             raise ConfigurationError("this Client is not open; use `async with Client() as client`")
-        if (error := self._routing_error) is not None:
-            message = f"the routing of this Client has failed; open a new one: {error!r}"
-            raise RequestRefusedError(message, ErrorCode.GATEWAY_LOST) from error
-        return self._dispatcher
+        return self._pool
 
 
 def _create_body(prompt: Prompt, fields: JsonObject) -> JsonObject:
@@ -244,6 +260,8 @@ def _copy_containers(value: Any, remaining_depth: int) -> Any:
 
 def _create_completion(batch: TokenBatch, request: JsonObject, response: JsonObject) -> Completion:
     (choice,) = response["choices"]
+    if response["model"] != DEFAULT_MODEL:
+        request = request | {"model": response["model"]}
     return Completion(
         list(batch.token_ids),  # Copies, so that extending them does not change `response`.
         batch.text,
@@ -256,4 +274,5 @@ def _create_completion(batch: TokenBatch, request: JsonObject, response: JsonObj
         response,
         choice["index"],
         batch.worker_id,
+        response["weight_model"],
     )

@@ -7,13 +7,14 @@ import asyncio
 import logging
 import math
 from collections import Counter
-from collections.abc import AsyncIterator, Callable, Iterator
-from contextlib import asynccontextmanager, contextmanager
+from collections.abc import AsyncIterator, Callable
+from contextlib import asynccontextmanager
 from dataclasses import dataclass, field
 
 from weightcast.api.requests import (
     MIN_VERSION_TIMEOUT_SECONDS,
     CompletionRequest,
+    SessionRequest,
     VersionConstraint,
 )
 from weightcast.api.responses import ABORT_CODES, create_refusal
@@ -23,24 +24,23 @@ from weightcast.errors import (
     ErrorCode,
     GenerationError,
     InvalidRequestError,
-    LimitExceededError,
     RequestAbortedError,
     RequestRefusedError,
     VersionRevokedError,
-    WeightcastError,
 )
+from weightcast.fleet.messages import VersionPlacement
 from weightcast.fleet.view import FleetView
 from weightcast.gateway.affinity import AffinityKeys, AffinityRouter, compute_affinity_keys
+from weightcast.gateway.archive_pins import ArchivePins
 from weightcast.gateway.limits import MAX_RETRY_DELAY_SECONDS, RoutingLimits
-from weightcast.gateway.placement import PlacementQueries
-from weightcast.gateway.reload_progress import DownloadProgress, ReloadProgress
+from weightcast.gateway.model_sessions import ModelSessions
+from weightcast.gateway.placement import QUERY_INTERVAL_SECONDS, PlacementQueries
 from weightcast.gateway.shared_state import SharedState
 from weightcast.gateway.version_resolver import VersionResolver
 from weightcast.gateway.worker_link import LinkLostError, LinkPool
 from weightcast.gateway.worker_table import WorkerRecord, WorkerTable
-from weightcast.sessions.client import SessionClient
-from weightcast.sessions.messages import EVALUATION_ID_PREFIX, SessionRecord
 from weightcast.sessions.origin_clocks import OriginClocks
+from weightcast.sessions.record import SessionRecord
 from weightcast.system.randomness import private_random
 from weightcast.system.runtime import get_boot_seconds
 from weightcast.system.tasks import cancel_tasks
@@ -53,6 +53,7 @@ MAX_ATTEMPTS_PER_ROUND = 8
 REPEATED_ATTEMPTS_PER_ROUND = 2  # The best workers may have refused only briefly.
 # Stops a request that crashes its worker from crashing the whole fleet.
 MAX_FAILURES_WITHOUT_PROGRESS = 8
+MAX_SERVER_LOSSES = 2  # The first may be a kill that the request did not cause.
 MIN_RETRY_DELAY_SECONDS = 0.005
 CLOCK_READ_INTERVAL_SECONDS = 10.0
 LOG_CHECK_DELAY_SECONDS = 1.0  # An ordinary hand-off finds its holder sooner.
@@ -75,7 +76,7 @@ class _Search:
     first_failure_seconds: float = math.inf
     delay_seconds: float = MIN_RETRY_DELAY_SECONDS
     first_wait_seconds: float = math.inf  # When a round first ended without a worker.
-    downloads: DownloadProgress = field(default_factory=DownloadProgress)
+    scheduled_seconds: float = -math.inf  # When the allocator last promised a holder.
 
     @property
     def wait_seconds(self) -> float:
@@ -91,7 +92,8 @@ class Dispatcher:
         shared_state: SharedState | None = None,
     ) -> None:
         self.view = FleetView(origins)
-        self.table = WorkerTable(shared_state=shared_state)
+        self.table = WorkerTable(shared_state=shared_state, zone=limits.zone)
+        self.table.is_plan_stale = lambda: self.view.is_stale
         self.affinity = AffinityRouter(self.table)
         self.links = LinkPool(
             config, self.table, limits.worker_timeout_seconds, lambda: self.view.cluster_id
@@ -101,18 +103,20 @@ class Dispatcher:
         self.is_draining = False
         self._origins = origins
         self._limits = limits
-        self._sessions = SessionClient(origins)
+        self.sessions = ModelSessions(origins, self.view, self._check_not_revoked)
         self._tasks: dict[asyncio.Task[None], Trajectory] = {}
+        self._request_counts: Counter[str] = Counter()  # Of `_tasks`, by model.
         self._placement = PlacementQueries(origins, self.view, self.table)
-        self._resolver = VersionResolver(origins, self.view)
+        self.resolver = VersionResolver(origins, self.view)
         self._clocks = OriginClocks(origins, CLOCK_READ_INTERVAL_SECONDS)
-        self._reloads = ReloadProgress()
         self.view.add_host_callback(self.table.update_host)
-        self.view.add_host_callback(self._reloads.update_host)
+        self.view.on_loads = self.table.update_loads
+        self.view.on_update = lambda: self.table.record_head(self.view.head_version)
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self.view.run())
+            tasks.create_task(self.sessions.archive_pins.run())
             tasks.create_task(self.links.run())
             tasks.create_task(self._clocks.run())
             tasks.create_task(self._placement.renew_requests(self._tasks.values()))
@@ -121,28 +125,42 @@ class Dispatcher:
         self.is_draining = True
         await cancel_tasks(self._tasks)
         await self._placement.close()
-        await self._resolver.close()
+        await self.resolver.close()
+        await self.sessions.close()
         await self.links.close()
 
-    async def start(self, trajectory: Trajectory, session_id: str | None) -> Callable[[], object]:
-        """Produce `trajectory` in the background; return the function that cancels it."""
+    async def start(
+        self,
+        trajectory: Trajectory,
+        session_id: str | None,
+        adapter_pins: ArchivePins | None = None,
+    ) -> Callable[[], object]:
+        """Produce `trajectory` in the background; return the function that cancels it.
+
+        An adapter's request is already pinned, and has the archive pins of that model.
+        """
         trajectory.clock_offsets = self._clocks.token_offsets
         if trajectory.pin is not None and trajectory.pin.origin_creation_seconds:
             trajectory.update_pin_age(await self._clocks.wait_for_offsets())
         self._check_group_size(trajectory.request)
-        if session_id is not None:
-            await self._join_session(trajectory, session_id)
-            if self.table.has_keeper((pin := trajectory.get_pin()).version):
-                self._placement.request_holder(pin, trajectory.is_evaluation)  # As below.
+        if adapter_pins is not None:
+            if trajectory.get_pin().version != self.view.head_version:
+                self._request_holder(trajectory)  # As below.
+        elif session_id is not None:
+            await self.sessions.join_session(trajectory, session_id)
+            if self.table.has_keeper(trajectory.get_pin().version):
+                self._request_holder(trajectory)  # As below.
         elif trajectory.pin is None and (version := trajectory.request.constraint.weight_version):
             self._check_not_revoked(version)
-            trajectory.pin = await self._resolver.create_pin(version)
+            trajectory.pin = await self.resolver.create_pin(version)
             trajectory.needs_admission = True
             # Heartbeats can miss short requests.
-            self._placement.request_holder(trajectory.pin, is_evaluation=True)
+            self._placement.request_holder(version, is_evaluation=True)
         self._reserve_request()
-        task = asyncio.create_task(self._produce(trajectory, session_id))
+        archive_pins = adapter_pins or self.sessions.archive_pins
+        task = asyncio.create_task(self._produce(trajectory, session_id, archive_pins))
         self._tasks[task] = trajectory
+        self._request_counts[trajectory.request.model] += 1
         task.add_done_callback(self._end_task)
         request_count = self.table.shared_state.request_count
         self.links.stream_interval_seconds = min(
@@ -151,33 +169,15 @@ class Dispatcher:
         )
         return task.cancel
 
-    async def create_session(self, constraint: VersionConstraint) -> SessionRecord:
+    async def create_session(self, constraint: SessionRequest) -> SessionRecord:
         """Without `weight_version`, pin what a worker admits now, under the admission rules."""
         self._reserve_request()
         self._publish_request_count()  # The probe does not count as a request.
         if version := constraint.weight_version:
-            pin = await self._resolver.create_pin(version)
+            pin = await self.resolver.create_pin(version)
         else:
             pin = await self._probe_admission(constraint)
-        self._check_not_revoked(pin.version)
-        with _convert_session_errors():
-            return await self._sessions.create_session(
-                pin.version, pin.digest, is_evaluation=bool(version), age_seconds=pin.age_seconds
-            )
-
-    async def get_session(self, session_id: str) -> SessionRecord:
-        with _convert_session_errors():
-            session = await self._sessions.get_session(session_id)
-        if session is None:
-            raise _create_session_expired_error(session_id)
-        self._check_not_revoked(session.version)
-        return session
-
-    async def delete_session(self, session_id: str) -> None:
-        with _convert_session_errors():
-            was_open = await self._sessions.delete_session(session_id)
-        if not was_open:
-            raise _create_session_expired_error(session_id)
+        return await self.sessions.create_session(pin, constraint)
 
     async def get_refusal(self) -> GenerationError | None:
         """Return why a new request would be refused, capacity aside, or None."""
@@ -248,29 +248,20 @@ class Dispatcher:
         await self._run_attempts(probe, None, is_probe=True)
         return probe.get_pin()
 
-    async def _join_session(self, trajectory: Trajectory, session_id: str) -> None:
-        session = await self.get_session(session_id)
-        trajectory.request.constraint.check_pinned_version(session.version, "the session")
-        trajectory.is_evaluation = session_id.startswith(EVALUATION_ID_PREFIX)
-        if trajectory.pin is None:
-            created_seconds = get_boot_seconds() - session.age_seconds
-            trajectory.pin = TrajectoryPin(session.version, session.digest, created_seconds)
-        elif (trajectory.pin.version, trajectory.pin.digest) != (session.version, session.digest):
-            raise InvalidRequestError(
-                f"resume.resume_token is for version {trajectory.pin.version} with "
-                f"digest={trajectory.pin.digest}, but the session is pinned to version "
-                f"{session.version} with digest={session.digest}",
-                code="invalid_resume_token",
-            )
-
-    async def _produce(self, trajectory: Trajectory, session_id: str | None) -> None:
+    async def _produce(
+        self, trajectory: Trajectory, session_id: str | None, archive_pins: ArchivePins
+    ) -> None:
         try:
-            await self._run_attempts(trajectory, session_id, is_probe=False)
+            async with archive_pins.pin_version(trajectory):
+                await self._run_attempts(trajectory, session_id, is_probe=False)
         except GenerationError as error:
-            trajectory.fail(error)
+            is_new = trajectory.needs_admission and not trajectory.is_evaluation  # An adapter's.
+            is_refusal = is_new and error.code == ErrorCode.VERSION_UNAVAILABLE
+            trajectory.fail(create_refusal(str(error), error.code) if is_refusal else error)
 
     def _end_task(self, task: asyncio.Task[None]) -> None:
         trajectory = self._tasks.pop(task)
+        self._request_counts[trajectory.request.model] -= 1
         self._publish_request_count()
         if not task.cancelled() and task.exception():
             logger.error("routing failed: pin=%s", trajectory.pin, exc_info=task.exception())
@@ -280,7 +271,9 @@ class Dispatcher:
     async def _run_attempts(
         self, trajectory: Trajectory, session_id: str | None, is_probe: bool
     ) -> None:
-        affinity_keys = compute_affinity_keys(trajectory.request, session_id)
+        is_adapter = trajectory.pin is not None and trajectory.pin.adapter is not None
+        adapter_request_count = self._request_counts[trajectory.request.model] if is_adapter else 0
+        affinity_keys = compute_affinity_keys(trajectory.request, session_id, adapter_request_count)
         search = _Search(get_boot_seconds())
         excluded: set[WorkerRecord] = set()
         min_version = trajectory.request.constraint.min_weight_version or 0
@@ -304,7 +297,7 @@ class Dispatcher:
                 raise error
             if error.code == ErrorCode.VERSION_REVOKED:
                 raise VersionRevokedError(str(error))
-            if error.code == ErrorCode.PIN_TIMEOUT:
+            if error.code in (ErrorCode.PIN_TIMEOUT, ErrorCode.GENERATION_FAILED):
                 raise RequestAbortedError(str(error), code=error.code)
             if len(trajectory.token_ids) > token_count:
                 search = _Search(get_boot_seconds())
@@ -344,6 +337,8 @@ class Dispatcher:
     async def _record_failure(self, search: _Search, error: RequestAbortedError) -> None:
         """Raise if the request may be the cause. A link whose worker has survived is excused."""
         search.failures.append(error)
+        if sum(item.code == ErrorCode.SERVER_LOST for item in search.failures) >= MAX_SERVER_LOSSES:
+            raise RequestAbortedError(str(error), error.code)
         search.first_failure_seconds = min(search.first_failure_seconds, get_boot_seconds())
         if len(search.failures) < MAX_FAILURES_WITHOUT_PROGRESS:
             return
@@ -366,17 +361,25 @@ class Dispatcher:
         pin = trajectory.pin
         min_weight_version = trajectory.request.constraint.min_weight_version
         if pin is None and min_weight_version and not is_overloaded:
+            self._request_head_turn(search)
             if elapsed_seconds >= MIN_VERSION_TIMEOUT_SECONDS or self.is_draining:
                 raise self._describe_missing_version(min_weight_version)
         elif pin is None:
-            if is_overloaded or elapsed_seconds >= self._limits.admission_timeout_seconds:
+            timeout_seconds = self._limits.admission_timeout_seconds
+            if not is_overloaded and self._request_head_turn(search):
+                timeout_seconds = max(timeout_seconds, self._limits.resume_timeout_seconds)
+            if is_overloaded or elapsed_seconds >= timeout_seconds:
                 if last_error is None or last_error.code == ErrorCode.WORKER_LOST:
                     raise self.describe_refusal()
                 raise create_refusal(str(last_error), last_error.code)
-        elif self.view.settings and pin.age_seconds > self.view.settings.max_pin_seconds:
+        elif self.view.settings and pin.age_seconds > self.view.settings.enforced_pin_seconds:
             raise RequestAbortedError(
                 f"the pin on version {pin.version} is older than "
-                f"max_pin_seconds={self.view.settings.max_pin_seconds}",
+                f"max_pin_seconds={self.view.settings.enforced_pin_seconds}, and it waited for a "
+                f"worker with that version for {search.wait_seconds:.0f} s"
+                + "".join(
+                    f"; {cause}" for cause in filter(None, [self.table.get_reported_cause()])
+                ),
                 code=ErrorCode.PIN_TIMEOUT,
             )
         else:
@@ -384,10 +387,26 @@ class Dispatcher:
         search.first_wait_seconds = min(search.first_wait_seconds, get_boot_seconds())
         self.waiting_count += 1
         try:
-            await asyncio.sleep(search.delay_seconds * private_random.uniform(0.5, 1.0))
+            delay_seconds = search.delay_seconds * private_random.uniform(0.5, 1.0)
+            await self._placement.wait_for_holder(pin.version if pin else 0, delay_seconds)
         finally:
             self.waiting_count -= 1
         search.delay_seconds = min(2 * search.delay_seconds, MAX_RETRY_DELAY_SECONDS)
+
+    def _request_holder(self, trajectory: Trajectory) -> VersionPlacement:
+        pin = trajectory.get_pin()
+        return self._placement.request_holder(
+            pin.version, trajectory.is_evaluation, pin.engine_fingerprint
+        )
+
+    def _request_head_turn(self, search: _Search) -> bool:
+        """Return whether a worker is about to leave an old version for this new request."""
+        is_scheduled = get_boot_seconds() - search.scheduled_seconds < 2 * QUERY_INTERVAL_SECONDS
+        is_waiting = is_scheduled or (self.table.has_keeper() and not self.table.admitting_count)
+        if is_waiting and self._placement.request_holder(self.view.head_version).is_scheduled:
+            search.scheduled_seconds = get_boot_seconds()
+            return True
+        return is_scheduled
 
     def _describe_missing_version(self, min_weight_version: int) -> RequestRefusedError:
         if self.is_draining or not self.table.admitting_count:
@@ -405,31 +424,41 @@ class Dispatcher:
         last_error: GenerationError | None,
         search: _Search,
     ) -> None:
-        """Ask the planner for a holder of the pinned version, or raise if none will come."""
+        """Ask the allocator for a holder of the pinned version, or raise if none will come."""
         timeout_seconds = self._limits.resume_timeout_seconds
         pin = trajectory.get_pin()
         self._check_not_revoked(pin.version)
-        planner_cause = self._placement.request_holder(pin, trajectory.is_evaluation)
+        placement = self._request_holder(trajectory)
         cause = self._placement.check_log(pin) if elapsed_seconds >= LOG_CHECK_DELAY_SECONDS else ""
         if not cause and last_error is None:
-            cause = planner_cause
-        search.downloads.record_offsets(self._reloads.get_downloaded_bytes(pin.version))
-        load_idle_seconds = self._reloads.get_idle_seconds(pin.version)
-        idle_seconds = min(elapsed_seconds, search.downloads.idle_seconds, load_idle_seconds)
+            cause = placement.refusal
+        if placement.is_scheduled:
+            search.scheduled_seconds = get_boot_seconds()
+        # An answer is valid until the next query has been answered.
+        unscheduled_seconds = get_boot_seconds() - search.scheduled_seconds - QUERY_INTERVAL_SECONDS
+        idle_seconds = min(elapsed_seconds, unscheduled_seconds)
         if not cause and idle_seconds >= timeout_seconds:
             cause = (
-                "no worker accepted it, and no reload progressed, within "
+                "no worker accepted it, and no download or load of it progressed, within "
                 f"resume_timeout_seconds={timeout_seconds}"
             )
             if trajectory.is_evaluation:
-                cause += "; a weight_version gets only the slots that training does not need"
+                cause += "; a weight_version gets no slot that training or a LocalVersions pin uses"
         if not cause:
             return
         detail = f"; last error: {search.earlier_error}" if search.earlier_error else ""
         if not last_error and (reported_cause := self.table.get_reported_cause()):
             detail = f"; {reported_cause}"
+        if placement.fill_error:
+            detail = f"; {placement.fill_error}{detail}"
+        subject = f"version {pin.version}"
+        if pin.adapter is not None:
+            subject += (
+                f" of model {pin.base_model!r}, the base of version {pin.adapter.version} of "
+                f"model {pin.adapter.model!r}"
+            )
         raise RequestAbortedError(
-            f"the request cannot continue on version {pin.version}: {cause}{detail}",
+            f"the request cannot continue on {subject}: {cause}{detail}",
             code=ErrorCode.VERSION_UNAVAILABLE,
         )
 
@@ -446,21 +475,3 @@ async def open_dispatcher(
             yield dispatcher
         finally:
             await dispatcher.close()
-
-
-@contextmanager
-def _convert_session_errors() -> Iterator[None]:
-    try:
-        yield
-    except WeightcastError as error:
-        code = (
-            ErrorCode.OVERLOADED if isinstance(error, LimitExceededError) else ErrorCode.NOT_READY
-        )
-        raise RequestRefusedError(str(error), code=code) from error
-
-
-def _create_session_expired_error(session_id: str) -> RequestAbortedError:
-    return RequestAbortedError(
-        f"session {session_id[:64]!r} is unknown, deleted or expired",
-        code=ErrorCode.SESSION_EXPIRED,
-    )

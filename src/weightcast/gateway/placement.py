@@ -3,14 +3,17 @@
 import asyncio
 import logging
 from collections.abc import Awaitable, Callable, Collection, Hashable
+from weakref import WeakValueDictionary
 
 from weightcast.api.trajectory import Trajectory, TrajectoryPin
 from weightcast.errors import VersionUnavailableError, WeightcastError
+from weightcast.fleet.messages import VersionPlacement
 from weightcast.fleet.timing import ORIGIN_REPLY_TIMEOUT_SECONDS
 from weightcast.fleet.view import FleetView
 from weightcast.gateway.limits import MAX_RETRY_DELAY_SECONDS
 from weightcast.gateway.worker_table import WorkerTable
 from weightcast.log.client import LogClient
+from weightcast.system.runtime import wait_for_event
 from weightcast.system.tasks import cancel_tasks, start_task
 from weightcast.transport.persistent import OriginConnections
 
@@ -23,64 +26,81 @@ CAUSE_LIFETIME_SECONDS = MAX_RETRY_DELAY_SECONDS  # So every waiting request rea
 class PlacementQueries:
     """One query per interval serves every request that waits for a version.
 
-    Each method returns at once with the cause that its last query found, or an empty string.
+    Each method returns at once with the answer to its last query, if that is recent.
     """
 
     def __init__(self, origins: OriginConnections, view: FleetView, table: WorkerTable) -> None:
         self._origins = origins
         self._view = view
         self._table = table
-        self._causes: dict[Hashable, str] = {}  # By key: the answers within CAUSE_LIFETIME_SECONDS.
+        self._answers: dict[Hashable, VersionPlacement] = {}  # Within CAUSE_LIFETIME_SECONDS.
         self._recent_keys: set[Hashable] = set()  # Queried within QUERY_INTERVAL_SECONDS.
         self._tasks: set[asyncio.Task[None]] = set()
+        self._holder_events: WeakValueDictionary[int, asyncio.Event] = WeakValueDictionary()
+        table.on_holder = self._announce_holder
 
-    def request_holder(self, pin: TrajectoryPin, is_evaluation: bool) -> str:
-        """Ask the planner for a holder of the pinned version; return why no host can be one."""
-        key = pin.version, is_evaluation, pin.engine_fingerprint
+    async def wait_for_holder(self, version: int, timeout_seconds: float) -> None:
+        """Return early if `version` gets its first holder, whose turn may be short."""
+        event = self._holder_events.setdefault(version, asyncio.Event())
+        await wait_for_event(event, timeout_seconds)
 
-        def send_request() -> Awaitable[str]:
-            addresses = self._table.list_unreachable_addresses(pin.version)
+    def request_holder(
+        self, version: int, is_evaluation: bool = False, engine_fingerprint: bytes = b""
+    ) -> VersionPlacement:
+        """Ask the allocator for a holder of `version`."""
+        key = version, is_evaluation, engine_fingerprint
+
+        def send_request() -> Awaitable[VersionPlacement]:
+            addresses = self._table.list_unreachable_addresses(version)
             return self._view.request_version(*key, addresses)
 
         return self._poll_query(key, send_request)
 
     async def renew_requests(self, trajectories: Collection[Trajectory]) -> None:
-        """The planner would otherwise release a holder that replaces an unreachable one.
-
-        It would also leave the last reachable worker to a running evaluation.
-        """
+        """The allocator would otherwise release a holder that replaces an unreachable one."""
         while True:
             await asyncio.sleep(QUERY_INTERVAL_SECONDS / 2)
-            if not self._table.list_unreachable_addresses(self._view.head_version):
+            if not (versions := self._table.find_unreachable_versions()):
                 continue
-            versions = self._table.find_unreachable_versions()
             for trajectory in trajectories:
                 if (pin := trajectory.pin) is None or pin.version == self._view.head_version:
                     continue
-                if trajectory.is_evaluation or pin.version in versions:
-                    self.request_holder(pin, trajectory.is_evaluation)
+                if pin.version in versions:
+                    self.request_holder(
+                        pin.version, trajectory.is_evaluation, pin.engine_fingerprint
+                    )
 
     def check_log(self, pin: TrajectoryPin) -> str:
         """Return why the log lacks the pinned weights, as after a restore of the origins."""
-        return self._poll_query((pin.version, pin.digest), lambda: self._compare_entry(pin))
+
+        async def compare_entry() -> VersionPlacement:
+            return VersionPlacement(await self._compare_entry(pin))
+
+        return self._poll_query((pin.version, pin.digest), compare_entry).refusal
 
     async def close(self) -> None:
         await cancel_tasks(self._tasks)
 
-    def _poll_query(self, key: Hashable, query: Callable[[], Awaitable[str]]) -> str:
+    def _announce_holder(self, version: int) -> None:
+        if event := self._holder_events.pop(version, None):
+            event.set()
+
+    def _poll_query(
+        self, key: Hashable, query: Callable[[], Awaitable[VersionPlacement]]
+    ) -> VersionPlacement:
         """The interval does not wait for an answer: an origin that hangs delays no renewal."""
 
         async def run_query() -> None:
-            self._causes[key] = await query()
+            self._answers[key] = await query()
             await asyncio.sleep(CAUSE_LIFETIME_SECONDS)
-            self._causes.pop(key, None)  # A slot may have become free.
+            self._answers.pop(key, None)
 
         if key not in self._recent_keys:
             self._recent_keys.add(key)
             loop = asyncio.get_running_loop()
             loop.call_later(QUERY_INTERVAL_SECONDS, self._recent_keys.remove, key)
             start_task(self._tasks, run_query())
-        return self._causes.get(key, "")
+        return self._answers.get(key, VersionPlacement())
 
     async def _compare_entry(self, pin: TrajectoryPin) -> str:
         cause = f"the log no longer has its digest={pin.digest}"

@@ -9,22 +9,19 @@ import math
 import os
 import subprocess
 import sys
-from collections.abc import Iterator
-from contextlib import ExitStack, contextmanager, suppress
-from dataclasses import asdict, dataclass
-from pathlib import Path
+from contextlib import suppress
+from dataclasses import dataclass
 
 import msgspec
 
 from weightcast.api.server import SHUTDOWN_TIMEOUT_SECONDS
-from weightcast.config import KIB, MIB, TlsConfig
+from weightcast.config import KIB, MIB
+from weightcast.gateway.dispatcher_pool import DispatcherPool
 from weightcast.gateway.limits import MAX_PROCESS_COUNT, RoutingLimits
 from weightcast.gateway.shared_metrics import clear_gauges
 from weightcast.gateway.shared_state import SharedState
-from weightcast.gateway.worker_table import WorkerTable
 from weightcast.system.available_memory import read_available_memory_bytes
 from weightcast.system.control_group import get_core_count
-from weightcast.system.memory_files import create_anonymous_file
 
 logger = logging.getLogger(__name__)
 
@@ -48,21 +45,6 @@ class ChildArguments:
     listener_descriptor: int
     state_descriptor: int
     tls_descriptors: dict[str, int]  # By field of TlsConfig.
-
-
-@contextmanager
-def copy_tls_files(tls: TlsConfig | None) -> Iterator[dict[str, int]]:
-    """Yield `tls_descriptors`. A child may start at any time, also while the files are renewed."""
-    with ExitStack() as copies:
-        descriptors = {}
-        for name, path in asdict(tls or TlsConfig()).items():
-            if path and os.path.isfile(path):  # A pipe can be read only once.
-                with suppress(OSError):  # TlsConfig reports an unreadable file.
-                    copy = copies.enter_context(open(create_anonymous_file("weightcast-tls"), "wb"))
-                    copy.write(Path(path).read_bytes())
-                    copy.flush()
-                    descriptors[name] = copy.fileno()
-        yield descriptors
 
 
 def compute_process_count(worker_count: int, request_count: int, child_count: int) -> int:
@@ -91,12 +73,12 @@ class Supervisor:
         self._children: dict[int, subprocess.Popen[bytes]] = {}  # By process index.
         self._is_stopping = False
 
-    async def run(self, table: WorkerTable) -> None:
+    async def run(self, pool: DispatcherPool) -> None:
         process_count = 1  # It never decreases, so a child that exits is replaced.
         while not self._is_stopping:
             self._remove_exited_children()
             useful_count = self._process_count or compute_process_count(
-                table.worker_count, self._state.request_count, len(self._children)
+                pool.worker_count, self._state.request_count, len(self._children)
             )
             process_count = max(process_count, useful_count)
             for process_index in range(1, process_count):

@@ -5,10 +5,11 @@ chaining values are stored as 8 rows, each with one word of every node.
 """
 
 from collections.abc import Sequence
+from itertools import pairwise
 
 from llvmlite import ir
 
-from weightcast.kernels.builder import INT32, Builder, Value, Variable
+from weightcast.kernels.builder import CACHE_LINE_SIZE, INT32, Builder, Value, Variable
 from weightcast.kernels.interface import DIGEST_SIZE, LEAF_SIZE, STEP_SIZE
 
 _BLOCK_SIZE, _NODE_SIZE = 64, 1024
@@ -26,6 +27,7 @@ _COLUMNS = ((0, 4, 8, 12), (1, 5, 9, 13), (2, 6, 10, 14), (3, 7, 11, 15))
 _DIAGONALS = ((0, 5, 10, 15), (1, 6, 11, 12), (2, 7, 8, 13), (3, 4, 9, 14))
 _ROTATIONS = ((16, 12), (8, 7))
 _ROUND_COUNT = 7
+_STAGE_COUNT = 4 * _ROUND_COUNT  # Each mixes one word into each column, or into each diagonal.
 _CHUNK_START, _CHUNK_END, _PARENT, _ROOT = 1, 2, 4, 8
 
 
@@ -57,12 +59,16 @@ def hash_step(
         state = [Variable(builder, word) for word in _create_vectors(builder, _INITIAL_WORDS)]
         with builder.loop_range(_NODE_SIZE, _BLOCK_SIZE) as block_offset:
             prefetch_offset = group_offset + block_offset * lane_count
-            for address in (next_content, next_base):
-                builder.prefetch_range(address + prefetch_offset, lane_count * _BLOCK_SIZE)
+            next_lines = [
+                address + prefetch_offset + line_offset
+                for line_offset in range(0, lane_count * _BLOCK_SIZE, CACHE_LINE_SIZE)
+                for address in (next_content, next_base)
+            ]
             flags = _select_flag(block_offset.is_equal(0), _CHUNK_START)
             flags |= _select_flag(block_offset.is_equal(_NODE_SIZE - _BLOCK_SIZE), _CHUNK_END)
             message = _load_message(builder, step + group_offset + block_offset)
-            words = _compress_block([item.value for item in state], message, counters, flags)
+            chaining_value = [item.value for item in state]
+            words = _compress_block(chaining_value, message, counters, flags, next_lines)
             for variable, word in zip(state, words, strict=True):
                 variable.value = word
         for row_index, variable in enumerate(state):
@@ -118,8 +124,15 @@ def _load_message(builder: Builder, first_block: Value) -> list[Value]:
 
 
 def _compress_block(
-    chaining_value: list[Value], message: list[Value], counters: Value, flags: Value
+    chaining_value: list[Value],
+    message: list[Value],
+    counters: Value,
+    flags: Value,
+    next_lines: Sequence[Value] = (),
 ) -> list[Value]:
+    """`next_lines` are prefetched at even intervals: a burst stalls on the fill buffers."""
+    line_indexes = range(0, len(next_lines) * (_STAGE_COUNT + 1), len(next_lines) or 1)
+    line_ranges = pairwise(index // _STAGE_COUNT for index in line_indexes)
     *constants, zero, size = _create_vectors(flags.builder, [*_INITIAL_WORDS[:4], 0, _BLOCK_SIZE])
     state = [*chaining_value, *constants, counters, zero, size, flags.broadcast_to(counters.type)]
     for _ in range(_ROUND_COUNT):
@@ -130,8 +143,20 @@ def _compress_block(
                     state[d] = _rotate_right(state[d] ^ state[a], first_rotation)
                     state[c] += state[d]
                     state[b] = _rotate_right(state[b] ^ state[c], second_rotation)
+                if next_lines:
+                    _prefetch_after(state[4], next_lines[slice(*next(line_ranges))])
         message = [message[index] for index in _MESSAGE_PERMUTATION]
     return [state[index] ^ state[index + 8] for index in range(8)]
+
+
+def _prefetch_after(value: Value, addresses: Sequence[Value]) -> None:
+    """Without the empty assembly that reads `value`, LLVM moves prefetches to the loop's end."""
+    builder = value.builder
+    builder.store_value(buffer := builder.allocate_stack_buffer(CACHE_LINE_SIZE), value)
+    signature = ir.FunctionType(ir.VoidType(), [buffer.type])
+    builder.llvm.asm(signature, "", "r,~{memory}", [buffer.llvm], side_effect=True)
+    for address in addresses:
+        builder.prefetch_range(address, CACHE_LINE_SIZE)
 
 
 def _rotate_right(words: Value, bit_count: int) -> Value:

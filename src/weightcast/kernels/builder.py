@@ -71,6 +71,12 @@ class Value:
         vector = Value(self.builder, llvm_vector)
         return vector.shuffle_lanes(vector, [0] * vector_type.count)
 
+    def sum_lanes(self) -> "Value":
+        total, count = self, self.type.count
+        for shift in range(count.bit_length() - 1):
+            total += total.shuffle_lanes(total, [lane ^ 1 << shift for lane in range(count)])
+        return Value(self.builder, self.builder.llvm.extract_element(total.llvm, INT32(0)))
+
     def count_set_bits(self) -> "Value":
         return Value(self.builder, self.builder.llvm.ctpop(self.llvm))
 

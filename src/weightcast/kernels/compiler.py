@@ -8,8 +8,19 @@ from llvmlite import ir
 from weightcast.kernels.blake3_kernel import hash_leaves
 from weightcast.kernels.builder import define_function
 from weightcast.kernels.cast_kernel import round_to_bfloat16
-from weightcast.kernels.delta_kernel import check_chunks, patch_chunk, scan_chunks
+from weightcast.kernels.delta_kernel import patch_chunks, scan_chunk, sum_changes
 from weightcast.kernels.interface import Kernels
+from weightcast.kernels.row_sum_kernel import scatter_elements, sum_rows
+
+_DEFINITIONS = (
+    hash_leaves,
+    scan_chunk,
+    sum_changes,
+    patch_chunks,
+    round_to_bfloat16,
+    sum_rows,
+    scatter_elements,
+)
 
 
 def compile_kernels(cpu_name: str | None = None, lane_count: int | None = None) -> Kernels:
@@ -28,7 +39,7 @@ def compile_kernels(cpu_name: str | None = None, lane_count: int | None = None) 
     source.triple, source.data_layout = machine.triple, str(machine.target_data)
     functions = [
         define_function(source, definition, lane_count or (16 if "+avx512f" in features else 8))
-        for definition in (hash_leaves, scan_chunks, check_chunks, patch_chunk, round_to_bfloat16)
+        for definition in _DEFINITIONS
     ]
     module = llvm.parse_assembly(str(source))
     passes = llvm.create_pass_builder(machine, llvm.create_pipeline_tuning_options(speed_level=1))

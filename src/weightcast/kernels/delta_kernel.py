@@ -17,6 +17,7 @@ from weightcast.kernels.interface import (
     PLANE_COUNT,
     STEP_SIZE,
 )
+from weightcast.kernels.linear_kernel import LinearSum, sum_step
 from weightcast.kernels.xxh3_kernel import Checksum
 
 _MASK_WORD_COUNT = 64
@@ -24,23 +25,7 @@ _WORDS_TYPE = ir.VectorType(INT16, _MASK_WORD_COUNT)
 # So many offsets are written per mask, whether it has them or not. A branch for each one would be
 # mispredicted half of the time.
 _OFFSET_BATCH_LENGTH = 4
-_FINGERPRINT_MULTIPLIER = 0x9E3779B97F4A7C15
-
-
-def scan_chunks(builder: Builder, calls: Value, call_count: Value) -> None:
-    _run_calls(scan_chunk, calls, call_count)
-
-
-def check_chunks(builder: Builder, calls: Value, call_count: Value) -> None:
-    _run_calls(check_changes, calls, call_count)
-
-
-def _run_calls(definition: Callable[..., object], calls: Value, call_count: Value) -> None:
-    """Each row of `calls` has the arguments of one call, and its result replaces the first."""
-    builder, row_size = calls.builder, 8 * (definition.__code__.co_argcount - 1)
-    with builder.loop_range(call_count * row_size, row_size) as offset:
-        arguments = [builder.load_value(calls + offset + item) for item in range(0, row_size, 8)]
-        builder.store_value(calls + offset, builder.call_function(definition, *arguments))
+_HASHES_SIZE = CHECKSUM_SIZE + 16
 
 
 def scan_chunk(
@@ -51,117 +36,187 @@ def scan_chunk(
     is_in_place: Value,
     max_excess_count: Value,
     plane_table: Value,
-    digests: Value,
     results: Value,
+    digests: Value,
+    linear_keys: Value,
 ) -> int:
-    planes = _load_planes(plane_table)
-    step, base_copy = (builder.allocate_stack_buffer(STEP_SIZE) for _ in range(2))
+    """Return 0, with the base as it was, as soon as the changes are not sparse.
+
+    `plane_table` also has the plane of borrows. `digests` may be 0.
+    """
+    planes, borrows = _load_planes(plane_table), builder.load_value(plane_table + 8 * PLANE_COUNT)
     word_offsets = builder.allocate_stack_buffer(STEP_SIZE + 2 * _OFFSET_BATCH_LENGTH)
-    rows = builder.allocate_stack_buffer(CHAINING_VALUES_SIZE)
-    part_reader, change_reader = _PartReader(builder, parts), _ChangeReader(planes)
-    checksums = checksum, base_checksum, patched_checksum = [
-        Checksum(builder, length) for _ in range(3)
-    ]
+    part_reader, hashes = (
+        _PartReader(builder, parts),
+        _Hashes(length, results, digests, linear_keys),
+    )
     change_count, last_index, gap_bits = (Variable(builder, 0) for _ in range(3))
     with builder.loop_range(length, STEP_SIZE) as offset:
-        part_reader.read_step(step)
-        base_step = base + offset
-        step_count = _list_changed_words(builder, step, base_step, word_offsets)
+        step, base_step = part_reader.read_step(), base + offset
+        # Prefetches stall where they are dense, so BLAKE3 issues them if it runs.
+        next_steps = [part_reader.address.value, base_step + STEP_SIZE]
+        early_steps = [(digests > 0).select_value(step, item) for item in next_steps]
+        step_count = _list_changed_words(builder, step, base_step, word_offsets, early_steps[1])
         max_count = (offset + STEP_SIZE) // (2 * MIN_WORDS_PER_CHANGE) + max_excess_count
         with builder.run_if(change_count.value + step_count > max_count):
-            undo_reader = _ChangeReader(planes)
+            reader = _ChangeReader(planes)
             with builder.loop_range(change_count.value * is_in_place):
-                _add_to_word(base + undo_reader.read_offset(), undo_reader.read_difference() * -1)
+                _add_to_word(base + reader.read_offset(), reader.read_difference() * -1)
             builder.return_value(0)
+        # Unless it is in place, the words go to a buffer in which they change nothing.
+        written_step = (is_in_place > 0).select_value(base_step, part_reader.joined_step)
         with builder.loop_range(step_count) as position:
             word_offset = builder.load_value(word_offsets + position * 2, INT16).resize_to(INT64)
-            difference = builder.load_value(step + word_offset, INT16) + DIFFERENCE_BIAS
-            difference -= builder.load_value(base_step + word_offset, INT16)
-            gap = (offset + word_offset) // 2 - last_index.value
-            _store_in_planes(planes[:GAP_PLANE_COUNT], change_count.value, gap)
-            _store_in_planes(planes[GAP_PLANE_COUNT:], change_count.value, difference)
+            word, old_word = (builder.load_value(x + word_offset, INT16) for x in (step, base_step))
+            builder.store_value(written_step + word_offset, word)
+            gap, count = (offset + word_offset) // 2 - last_index.value, change_count.value
+            _store_in_planes(planes[:GAP_PLANE_COUNT], count, gap)
+            _store_in_planes(planes[GAP_PLANE_COUNT:], count, word - old_word + DIFFERENCE_BIAS)
+            builder.store_value(borrows + count, (word < old_word).resize_to(INT8))
             last_index.value += gap
             gap_bits.value |= gap
             change_count.value += 1
-        checksum.add_step(step, offset)
-        base_checksum.add_step(base_step, offset)
-        with builder.run_if(is_copied := is_in_place.is_equal(0)):
-            builder.copy_memory(base_copy, base_step, STEP_SIZE)
-        patched_step = is_copied.select_value(base_copy, base_step)
-        with builder.loop_range(step_count):
-            address = patched_step + change_reader.read_offset() - offset
-            _add_to_word(address, change_reader.read_difference())
-        patched_checksum.add_step(patched_step, offset)
-        next_steps = part_reader.address.value, base_step + STEP_SIZE
-        builder.call_function(hash_step, step, offset, rows, digests, *next_steps)
-    for index, variable in enumerate((change_count, gap_bits, change_reader.fingerprint)):
-        builder.store_value(results + 8 * index, variable.value)
-    for index, item in enumerate(checksums):
-        item.store_result(results + 24 + CHECKSUM_SIZE * index)
+        hashes.add_step(step, offset, early_steps[0], next_steps)
+    hashes.store_checksum()
+    builder.store_value(results + _HASHES_SIZE, change_count.value)
+    builder.store_value(results + _HASHES_SIZE + 8, gap_bits.value)
     return 1
 
 
-def check_changes(
+def sum_changes(builder: Builder, calls: Value, call_count: Value) -> None:
+    _run_calls(_sum_chunk_changes, calls, call_count)
+
+
+def patch_chunks(builder: Builder, calls: Value, call_count: Value) -> None:
+    _run_calls(_patch_chunk, calls, call_count)
+
+
+def _run_calls(definition: Callable[..., object], calls: Value, call_count: Value) -> None:
+    """Each row of `calls` has the arguments of one call, and its result replaces the first."""
+    builder, row_size = calls.builder, 8 * (definition.__code__.co_argcount - 1)
+    with builder.loop_range(call_count * row_size, row_size) as offset:
+        arguments = [builder.load_value(calls + offset + item) for item in range(0, row_size, 8)]
+        builder.store_value(calls + offset, builder.call_function(definition, *arguments))
+
+
+def _sum_chunk_changes(
     builder: Builder,
     plane_table: Value,
-    expected_table: Value,
     change_count: Value,
     gap_mask: Value,
-    fingerprint: Value,
-) -> Value:
-    """Return 0 if both tables have the same changes, and these have `fingerprint`."""
-    reader = _ChangeReader(_load_planes(plane_table), gap_mask)
-    expected_reader = _ChangeReader(_load_planes(expected_table), gap_mask)
-    differing_bits = Variable(builder, 0)
-    with builder.loop_range(change_count):
-        differing_bits.value |= reader.read_offset() ^ expected_reader.read_offset()
-        differing_bits.value |= reader.read_difference() ^ expected_reader.read_difference()
-    return differing_bits.value | reader.fingerprint.value ^ fingerprint
+    borrows: Value,
+    length: Value,
+    result: Value,
+    linear_keys: Value,
+) -> int:
+    """Return 0 if a change is outside the chunk."""
+    reader, total = _ChangeReader(_load_planes(plane_table), gap_mask), LinearSum(linear_keys)
+    with builder.loop_range(change_count) as position:
+        with builder.run_if((offset := reader.read_offset()) > length - 1):
+            builder.return_value(0)
+        borrow = builder.load_value(borrows + position, INT8).resize_to(INT64)
+        total.add_change(offset, (reader.read_difference() & 0xFFFF) - (borrow << 16))
+    total.store_result(result)
+    return 1
 
 
-def patch_chunk(
+def _patch_chunk(
     builder: Builder,
     base: Value,
     output: Value,
     length: Value,
-    plane_table: Value,
-    change_count: Value,
-    gap_mask: Value,
-    sign: Value,
-    result: Value,
+    patch_table: Value,
+    patch_count: Value,
+    results: Value,
+    digests: Value,
+    linear_keys: Value,
 ) -> Value:
-    """Return the number of changes that were inside the chunk."""
-    reader, checksum = _ChangeReader(_load_planes(plane_table), gap_mask), Checksum(builder, length)
-    word_offset = Variable(builder, length)
+    """Apply every patch to each step. Return the number of changes that were inside the chunk.
+
+    `digests` and `linear_keys` may be 0. A row of `patch_table` has the planes, the change count,
+    the gap mask, the sign, and two zeros in which the kernel keeps the position and the offset of
+    the last applied change. Offsets never decrease, so no step changes after it was hashed.
+    """
+    hashes, applied_count = _Hashes(length, results, digests, linear_keys), Variable(builder, 0)
+    with builder.loop_range(length, STEP_SIZE) as offset:
+        step, base_step = output + offset, base + offset
+        # In place too, unless BLAKE3 prefetches: it is twice as fast as a miss for each change.
+        with (
+            builder.run_if(output.is_unequal(base) | digests.is_equal(0)),
+            builder.loop_range(STEP_SIZE, 2 * _MASK_WORD_COUNT) as position,
+        ):
+            words = builder.load_value(base_step + position, _WORDS_TYPE)
+            builder.store_value(step + position, words)
+        with builder.loop_range(patch_count) as index:
+            row = patch_table + index * (8 * PLANE_COUNT + 40)
+            applied_count.value += _patch_step(builder, row, output, offset + STEP_SIZE)
+        hashes.add_step(step, offset, step, [step + STEP_SIZE, base_step + STEP_SIZE])
+    hashes.store_checksum()
+    return applied_count.value
+
+
+def _patch_step(builder: Builder, row: Value, output: Value, end: Value) -> Value:
+    """Apply the row's remaining changes before the offset `end`, and return their number."""
+    fields = [row + 8 * (PLANE_COUNT + index) for index in range(5)]
+    change_count, gap_mask, sign, position, offset = map(builder.load_value, fields)
+    reader = _ChangeReader(_load_planes(row), gap_mask, position, offset)
+    word_offset, applied_offset = Variable(builder, end), Variable(builder, offset)
 
     def find_next_word() -> None:
-        word_offset.value = length
+        word_offset.value = end
         with builder.run_if(reader.position.value < change_count):
             word_offset.value = reader.read_offset()
 
     find_next_word()
-    with builder.loop_range(length, STEP_SIZE) as offset:
-        # In place too: reading in order is twice as fast as a cache miss for each change.
-        with builder.loop_range(STEP_SIZE, 2 * _MASK_WORD_COUNT) as step_offset:
-            words = builder.load_value(base + offset + step_offset, _WORDS_TYPE)
-            builder.store_value(output + offset + step_offset, words)
-        with builder.loop_while(lambda: word_offset.value < offset + STEP_SIZE):
-            _add_to_word(output + word_offset.value, reader.read_difference() * sign)
-            find_next_word()
-        checksum.add_step(output + offset, offset)
-    checksum.store_result(result)
-    return reader.position.value
+    with builder.loop_while(lambda: word_offset.value < end):
+        _add_to_word(output + word_offset.value, reader.read_difference() * sign)
+        applied_offset.value = word_offset.value
+        find_next_word()
+    builder.store_value(fields[3], reader.position.value)
+    builder.store_value(fields[4], applied_offset.value)
+    return reader.position.value - position
+
+
+class _Hashes:
+    """Of one chunk. `results` gets the XXH3-128, and then the linear sum."""
+
+    def __init__(self, length: Value, results: Value, digests: Value, linear_keys: Value) -> None:
+        self._builder = length.builder
+        self._results = results
+        self._digests = digests
+        self._linear_keys = linear_keys
+        self._checksum = Checksum(self._builder, length)
+        self._rows = self._builder.allocate_stack_buffer(CHAINING_VALUES_SIZE)
+
+    def add_step(
+        self, step: Value, offset: Value, early_step: Value, next_steps: list[Value]
+    ) -> None:
+        """The linear sum prefetches `early_step`, and BLAKE3 `next_steps`."""
+        builder, keys, digests = self._builder, self._linear_keys, self._digests
+        with builder.run_if(keys > 0):
+            output = self._results + CHECKSUM_SIZE
+            builder.call_function(sum_step, keys, output, step, offset, early_step)
+        self._checksum.add_step(step, offset)
+        with builder.run_if(digests > 0):
+            builder.call_function(hash_step, step, offset, self._rows, digests, *next_steps)
+
+    def store_checksum(self) -> None:
+        self._checksum.store_result(self._results)
 
 
 class _ChangeReader:
-    """Reads the offset and then the difference of each change, and hashes them."""
+    """Reads the offset and then the difference of each change."""
 
-    def __init__(self, planes: list[Value], gap_mask: Value | int = -1) -> None:
+    def __init__(
+        self,
+        planes: list[Value],
+        gap_mask: Value | int = -1,
+        position: Value | int = 0,
+        offset: Value | int = 0,
+    ) -> None:
         self._planes = planes
         self._gap_mask = gap_mask
-        self.position, self.fingerprint, self._offset = (
-            Variable(planes[0].builder, 0) for _ in range(3)
-        )
+        self.position, self._offset = (Variable(planes[0].builder, x) for x in (position, offset))
 
     def read_offset(self) -> Value:
         gap = _load_from_planes(self._planes[:GAP_PLANE_COUNT], self.position.value)
@@ -171,9 +226,6 @@ class _ChangeReader:
     def read_difference(self) -> Value:
         difference = _load_from_planes(self._planes[GAP_PLANE_COUNT:], self.position.value)
         self.position.value += 1
-        # Each step is a bijection, so one altered change always alters the fingerprint.
-        mixed = self.fingerprint.value ^ (self._offset.value << 16 | difference)
-        self.fingerprint.value = (mixed ^ mixed >> 32) * _FINGERPRINT_MULTIPLIER
         return difference - DIFFERENCE_BIAS
 
 
@@ -183,12 +235,14 @@ class _PartReader:
     def __init__(self, builder: Builder, parts: Value) -> None:
         self.address = Variable(builder, 0)
         self._builder = builder
+        self.joined_step = builder.allocate_stack_buffer(STEP_SIZE)
         self._next_part = Variable(builder, parts)
         self._unread_length = Variable(builder, 0)  # Of the current part.
 
-    def read_step(self, step: Value) -> None:
+    def read_step(self) -> Value:
+        """Return its address. Only a step that spans several parts is copied."""
         builder, unread_length = self._builder, self._unread_length
-        missing_length = Variable(builder, STEP_SIZE)
+        step, missing_length = Variable(builder, self.joined_step), Variable(builder, STEP_SIZE)
         with builder.loop_while(lambda: missing_length.value > 0):
             with builder.run_if(unread_length.value.is_equal(0)):
                 self.address.value = builder.load_value(self._next_part.value)
@@ -196,16 +250,23 @@ class _PartReader:
                 self._next_part.value += 16
             is_short = unread_length.value < missing_length.value
             length = is_short.select_value(unread_length.value, missing_length.value)
-            builder.copy_memory(step + STEP_SIZE - missing_length.value, self.address.value, length)
+            step.value = length.is_equal(STEP_SIZE).select_value(self.address.value, step.value)
+            with builder.run_if(length < STEP_SIZE):
+                destination = self.joined_step + STEP_SIZE - missing_length.value
+                builder.copy_memory(destination, self.address.value, length)
             self.address.value += length
             unread_length.value -= length
             missing_length.value -= length
+        return step.value
 
 
-def _list_changed_words(builder: Builder, step: Value, base_step: Value, output: Value) -> Value:
+def _list_changed_words(
+    builder: Builder, step: Value, base_step: Value, output: Value, next_step: Value
+) -> Value:
     """Store the 16-bit offset of each word that differs, and return their number."""
     count = Variable(builder, 0)
     with builder.loop_range(STEP_SIZE, 2 * _MASK_WORD_COUNT) as offset:
+        builder.prefetch_range(next_step + offset, 2 * _MASK_WORD_COUNT)
         words = builder.load_value(step + offset, _WORDS_TYPE)
         are_changed = words.is_unequal(builder.load_value(base_step + offset, _WORDS_TYPE))
         mask = Variable(builder, are_changed.view_as(INT64))

@@ -18,13 +18,17 @@ CAST_STEP_SIZE = 64  # The widest vector.
 DIGEST_SIZE = 32
 CHECKSUM_SIZE = 16
 STEP_SIZE = 16 * KIB  # Every pass over a step and its base finds them in the L1 cache.
+SUMMED_ROW_SIZE = 16 * KIB  # Its multipliers stay in the L1 cache.
 DIFFERENCE_BIAS = 128  # Makes the high byte zero for differences from -128 to 127.
 MIN_WORDS_PER_CHANGE = 3  # Listing more changes costs more time than it saves on a fast link.
 GAP_PLANE_COUNT = 3  # A chunk has fewer than 2**24 words.
 PLANE_COUNT = GAP_PLANE_COUNT + 2
 # The start of a chunk may have this share of the chunk's words as further changes.
 _MAX_EXCESS_SHARE = 1 / 64
-_SCAN_RESULTS = struct.Struct("<3q" + 3 * f"{CHECKSUM_SIZE}s")
+LINEAR_BLOCK_SIZE = 4 * KIB  # Of format/linear_checksum.py.
+SCAN_SCRATCH_RATIO = 2
+_MAX_COPIED_SHARE = 1 / 96  # Changes per byte. At six bytes each, they take a sixteenth of a chunk.
+_RESULTS = struct.Struct(f"<{CHECKSUM_SIZE}s4Q")  # Then the lanes, the change count and gap bits.
 
 Buffer = bytes | bytearray | memoryview
 
@@ -36,13 +40,25 @@ class Changes(NamedTuple):
     difference_planes: Sequence[memoryview]
 
 
+class ChunkPatch(NamedTuple):
+    """`base` plus the changes, each times its sign."""
+
+    base: memoryview
+    changes: Sequence[tuple[Changes, int]]
+    output: memoryview  # It may be `base`.
+
+
+class ChunkHashes(NamedTuple):
+    checksum: bytes  # XXH3-128.
+    leaf_digests: list[bytes]  # Empty without `hashes_leaves`.
+    linear_lanes: Sequence[int]  # Zero without `linear_keys`.
+
+
 class ChunkScan(NamedTuple):
     changes: Changes
-    leaf_digests: list[bytes]
-    checksum: bytes
-    base_checksum: bytes
-    patched_checksum: bytes  # Of the base, after the changes were read back and applied to it.
-    fingerprint: int  # Of the changes, as they were applied.
+    borrows: memoryview  # A byte for each change: 1 if its word has decreased, and otherwise 0.
+    hashes: ChunkHashes  # Of the new content.
+    is_in_scratch: bool = False  # The changes are too many to keep; the next scan overwrites them.
 
 
 @dataclass(frozen=True)
@@ -50,10 +66,37 @@ class Kernels:
     """Thread-safe. Every chunk must consist of whole leaves."""
 
     _hash_leaves: Callable[..., int]
-    _scan_chunks: Callable[..., int]
-    _check_chunks: Callable[..., int]
-    _patch_chunk: Callable[..., int]
+    _scan_chunk: Callable[..., int]
+    _sum_changes: Callable[..., int]
+    _patch_chunks: Callable[..., int]
     _round_to_bfloat16: Callable[..., int]
+    _sum_rows: Callable[..., int]
+    _scatter_elements: Callable[..., int]
+
+    def sum_rows(
+        self,
+        content: memoryview,
+        multipliers: memoryview,
+        sums: memoryview,
+        indexes: memoryview,
+        values: memoryview,
+    ) -> None:
+        """Write the checksums that patcher/checksum.py defines, and `values = content[indexes]`.
+
+        `content` has any length. The indexes have 64 bits, and ascending ones are fastest.
+        """
+        row_count = -(-content.nbytes // SUMMED_ROW_SIZE)
+        if (multipliers.nbytes, sums.nbytes) != (SUMMED_ROW_SIZE, 8 * row_count):
+            raise ValueError(f"cannot sum {row_count=}: {multipliers.nbytes=} {sums.nbytes=}")
+        _copy_elements(
+            self._sum_rows, (content, content.nbytes, multipliers, sums), indexes, values
+        )
+
+    def scatter_elements(
+        self, content: memoryview, indexes: memoryview, values: memoryview
+    ) -> None:
+        """Do `content[indexes] = values`."""
+        _copy_elements(self._scatter_elements, (content, content.nbytes), indexes, values)
 
     def round_to_bfloat16(self, values: memoryview, output: memoryview) -> None:
         """`values` are float32, and their size is a multiple of CAST_STEP_SIZE."""
@@ -70,94 +113,98 @@ class Kernels:
         self,
         parts: Sequence[memoryview],
         base: memoryview,
-        plane_buffer: memoryview,
+        scratch: memoryview,
+        linear_keys: bytes,
         *,
         is_in_place: bool = False,
+        hashes_leaves: bool = True,
     ) -> ChunkScan | None:
-        return self.scan_chunks([(parts, base, plane_buffer)], is_in_place=is_in_place)[0]
+        """Compare the concatenation of `parts` with `base`, and hash it.
 
-    def scan_chunks(
-        self,
-        chunks: Sequence[tuple[Sequence[memoryview], memoryview, memoryview]],
-        *,
-        is_in_place: bool,
-    ) -> list[ChunkScan | None]:
-        """Compare the concatenation of each chunk's parts with its base, and hash both.
-
-        The changes are stored in its third buffer, which has the chunk's length, and applied to the
-        base if `is_in_place`. If they are not sparse, the result is None and the base is unchanged.
+        `base` gets the changes if `is_in_place`. If they are not sparse, the result is None and the
+        base is unchanged. `scratch` needs SCAN_SCRATCH_RATIO times its length.
         """
-        scans = [_PendingScan(*chunk, is_in_place) for chunk in chunks]
-        outcomes = _call_for_each(self._scan_chunks, [scan.arguments for scan in scans])
-        return [
-            scan.read_result() if is_sparse else None
-            for scan, is_sparse in zip(scans, outcomes, strict=True)
-        ]
+        import numpy
 
-    def prove_changes(self, pairs: Sequence[tuple[Changes, ChunkScan]]) -> bool:
-        """Return whether all changes are those that turned their scan's base into its content.
-
-        The fingerprint detects damage to the planes of a scan since they were applied.
-        """
-        calls = []
-        for changes, scan in pairs:
-            table, change_count, gap_mask = _describe_changes(changes)
-            expected_table, expected_count, expected_mask = _describe_changes(scan.changes)
-            if change_count != expected_count or (change_count and gap_mask != expected_mask):
-                return False
-            if scan.patched_checksum != scan.checksum:
-                return False
-            calls.append((table, expected_table, change_count, gap_mask, scan.fingerprint))
-        return not any(_call_for_each(self._check_chunks, calls))
-
-    def patch_chunk(
-        self, base: memoryview, changes: Changes, output: memoryview, sign: int = 1
-    ) -> bytes | None:
-        """Write `base` plus `sign` times the changes to `output`, and return its XXH3-128.
-
-        `output` may be `base`. Return None if a change is outside the chunk.
-        """
-        _count_leaves(base.nbytes, output.nbytes)
-        if output.readonly:
-            raise ValueError("cannot write to a read-only output")
-        table, change_count, gap_mask = _describe_changes(changes)
-        checksum = bytearray(CHECKSUM_SIZE)
-        arguments = base, output, base.nbytes, table, change_count, gap_mask, sign, checksum
-        applied_count = _call_kernel(self._patch_chunk, *arguments)
-        return bytes(checksum[::-1]) if applied_count == change_count else None
-
-
-class _PendingScan:
-    """Owns the buffers of one call."""
-
-    def __init__(
-        self,
-        parts: Sequence[memoryview],
-        base: memoryview,
-        plane_buffer: memoryview,
-        is_in_place: bool,
-    ) -> None:
         length = base.nbytes
-        leaf_count = _count_leaves(length, sum(part.nbytes for part in parts), plane_buffer.nbytes)
+        _count_leaves(length, sum(part.nbytes for part in parts))
         if is_in_place and base.readonly:
             raise ValueError("cannot patch a read-only base")
-        self._plane_buffer, plane_address = plane_buffer, _get_address(plane_buffer)
-        self._plane_offsets = [index * (length // PLANE_COUNT) for index in range(PLANE_COUNT)]
-        self._digests = bytearray(leaf_count * DIGEST_SIZE)
-        self._results = bytearray(_SCAN_RESULTS.size)
+        buffers = _HashBuffers(length, hashes_leaves, linear_keys)
+        plane_length = SCAN_SCRATCH_RATIO * length // (PLANE_COUNT + 1)
+        planes = numpy.ndarray((PLANE_COUNT + 1, plane_length), numpy.uint8, scratch)
         part_table = _pack_table([x for part in parts for x in (_get_address(part), part.nbytes)])
-        plane_table = _pack_table([plane_address + offset for offset in self._plane_offsets])
+        plane_table = _pack_table([plane.ctypes.data for plane in planes])
         inputs = part_table, base, length, is_in_place, int(_MAX_EXCESS_SHARE * length / 2)
-        self.arguments = (*inputs, plane_table, self._digests, self._results)
-
-    def read_result(self) -> ChunkScan:
-        change_count, gap_bits, fingerprint, *checksums = _SCAN_RESULTS.unpack(self._results)
-        planes = [self._plane_buffer[offset:][:change_count] for offset in self._plane_offsets]
+        if not _call_kernel(self._scan_chunk, *inputs, plane_table, *buffers.arguments):
+            return None
+        *_, change_count, gap_bits = _RESULTS.unpack(buffers.results)
+        planes, is_in_scratch = planes[:, :change_count], change_count > _MAX_COPIED_SHARE * length
+        *views, borrows = (plane.data for plane in (planes if is_in_scratch else planes.copy()))
         gap_plane_count = max(1, (gap_bits.bit_length() + 7) // 8)
-        changes = Changes(planes[:gap_plane_count], planes[GAP_PLANE_COUNT:])
-        checksum, base_checksum, patched_checksum = (item[::-1] for item in checksums)
-        leaves = _split_digests(self._digests)
-        return ChunkScan(changes, leaves, checksum, base_checksum, patched_checksum, fingerprint)
+        changes = Changes(views[:gap_plane_count], views[GAP_PLANE_COUNT:])
+        return ChunkScan(changes, borrows, buffers.read_hashes(), is_in_scratch)
+
+    def sum_changes(
+        self, chunks: Sequence[tuple[Changes, memoryview, int]], linear_keys: bytes
+    ) -> list[Sequence[int] | None]:
+        """Return the lanes that each chunk's changes add to its linear checksum.
+
+        A chunk has changes, their borrows, and its length. Its item is None if they do not fit.
+        """
+        calls, results = [], [array.array("Q", [0, 0]) for _ in chunks]
+        for (changes, borrows, length), result in zip(chunks, results, strict=True):
+            _check_linear_keys(linear_keys, length)
+            table, change_count, gap_mask = _describe_changes(changes)
+            count = min(change_count, borrows.nbytes)
+            calls.append((table, count, gap_mask, borrows, length, memoryview(result), linear_keys))
+        outcomes = _call_for_each(self._sum_changes, calls)
+        return [
+            result if is_inside and changes.difference_planes[0].nbytes == borrows.nbytes else None
+            for (changes, borrows, _), result, is_inside in zip(
+                chunks, results, outcomes, strict=True
+            )
+        ]
+
+    def patch_chunks(
+        self, chunks: Sequence[ChunkPatch], *, hashes_leaves: bool = True, linear_keys: bytes = b""
+    ) -> list[ChunkHashes | None]:
+        """Write and hash each output in one pass. An item is None if a change is outside it."""
+        calls, expected_counts = [], []
+        buffers = [_HashBuffers(chunk.base.nbytes, hashes_leaves, linear_keys) for chunk in chunks]
+        for (base, patches, output), item in zip(chunks, buffers, strict=True):
+            _count_leaves(base.nbytes, output.nbytes)
+            if output.readonly:
+                raise ValueError("cannot write to a read-only output")
+            rows = [(*_describe_changes(changes), sign) for changes, sign in patches]
+            table = b"".join(planes + _pack_table([*fields, 0, 0]) for planes, *fields in rows)
+            calls.append((base, output, base.nbytes, table, len(rows), *item.arguments))
+            expected_counts.append(sum(row[1] for row in rows))
+        counts = _call_for_each(self._patch_chunks, calls)
+        return [
+            item.read_hashes() if count == expected_count else None
+            for item, count, expected_count in zip(buffers, counts, expected_counts, strict=True)
+        ]
+
+
+class _HashBuffers:
+    """The last arguments of a kernel that hashes a chunk."""
+
+    def __init__(self, length: int, hashes_leaves: bool, linear_keys: bytes) -> None:
+        if linear_keys:
+            _check_linear_keys(linear_keys, length)
+        self.results = bytearray(_RESULTS.size)
+        self._digests = bytearray(hashes_leaves * _count_leaves(length) * DIGEST_SIZE)
+        self.arguments = self.results, self._digests or 0, linear_keys or 0
+
+    def read_hashes(self) -> ChunkHashes:
+        checksum, *lanes, _, _ = _RESULTS.unpack(self.results)
+        return ChunkHashes(checksum[::-1], _split_digests(self._digests), lanes)
+
+
+def _check_linear_keys(keys: bytes, length: int) -> None:
+    if len(keys) < 2 * LINEAR_BLOCK_SIZE + 16 * -(-length // LINEAR_BLOCK_SIZE):
+        raise ValueError(f"{len(keys)} bytes of keys are too few for {length=}")
 
 
 def _describe_changes(changes: Changes) -> tuple[bytes, int, int]:
@@ -182,6 +229,20 @@ def _call_kernel(kernel: Callable[..., int], *arguments: int | Buffer) -> int:
     return kernel(*map(_convert_argument, arguments))
 
 
+def _copy_elements(
+    kernel: Callable[..., int],
+    arguments: Sequence[int | Buffer],
+    indexes: memoryview,
+    values: memoryview,
+) -> None:
+    if indexes.nbytes != 8 * (count := len(values)):
+        raise ValueError(f"{indexes.nbytes=} do not match {count=} values")
+    if (
+        copied_count := _call_kernel(kernel, *arguments, indexes, count, values, values.itemsize)
+    ) < count:
+        raise IndexError(f"index={indexes[copied_count]} is outside the content")
+
+
 def _call_for_each(
     kernel: Callable[..., int], calls: Sequence[Sequence[int | Buffer]]
 ) -> list[int]:
@@ -203,7 +264,7 @@ def _get_address(buffer: Buffer) -> int:
 
 
 def _pack_table(values: list[int]) -> bytes:
-    return struct.pack(f"{len(values)}Q", *values)
+    return struct.pack(f"{len(values)}q", *values)
 
 
 def _split_digests(digests: bytearray) -> list[bytes]:

@@ -9,7 +9,8 @@ from blake3 import blake3
 from xxhash import xxh3_128_digest
 
 from weightcast.errors import ChecksumMismatchError
-from weightcast.kernels.interface import LEAF_SIZE, Kernels
+from weightcast.kernels.interface import LEAF_SIZE, ChunkPatch, Kernels
+from weightcast.system.heap import release_library_pages
 
 logger = logging.getLogger(__name__)
 
@@ -23,7 +24,7 @@ def get_kernels(chunk_length: int = LEAF_SIZE) -> Kernels | None:
 
 
 def start_loading_kernels() -> None:
-    """It costs 95 MiB and half a second of CPU time, so call it only for a large model."""
+    """It costs 20 MiB and a second of CPU time, so call it only for a large model."""
     if _start_lock.acquire(blocking=False):
         with contextlib.suppress(RuntimeError):  # At the thread limit, or at exit.
             threading.Thread(target=load_kernels, name="weightcast-compiler", daemon=False).start()
@@ -39,12 +40,12 @@ def load_kernels() -> None:
         logger.warning("updates are slower without the compiled kernels: error=%r", error)
     else:
         _kernels = kernels
+        release_library_pages("libllvmlite.so")  # 70 MiB, which the compiled code does not use.
 
 
 def _verify_hashes(kernels: Kernels) -> None:
     """The machine code differs between CPUs, and a wrong digest would be committed for good."""
-    leaf = memoryview(random.Random(0).randbytes(LEAF_SIZE))
-    scan = kernels.scan_chunk([leaf], leaf, memoryview(bytearray(LEAF_SIZE)))
-    expected_hashes = [blake3(leaf).digest()], xxh3_128_digest(leaf)
-    if scan is None or (scan.leaf_digests, scan.checksum) != expected_hashes:
+    leaf = memoryview(bytearray(random.Random(0).randbytes(LEAF_SIZE)))
+    [hashes] = kernels.patch_chunks([ChunkPatch(leaf, (), leaf)])
+    if hashes is None or hashes[:2] != (xxh3_128_digest(leaf), [blake3(leaf).digest()]):
         raise ChecksumMismatchError("a kernel's hashes differ from those of blake3 and xxhash")

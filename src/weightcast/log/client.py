@@ -3,10 +3,7 @@
 import secrets
 import time
 from collections.abc import Callable, Mapping
-from functools import partial
 from typing import Any
-
-from msgspec.structs import replace
 
 from weightcast.errors import (
     HeadChangedError,
@@ -16,16 +13,22 @@ from weightcast.errors import (
     WeightcastError,
 )
 from weightcast.format.chunk_table import UploadDigests
+from weightcast.format.version_key import VersionReference
 from weightcast.log import proposer, reads, revocations
 from weightcast.log.driver import run_operation
 from weightcast.log.entry import (
     ClusterSettings,
     LogEntry,
     compute_entry_digest,
+    create_rollback_entry,
     get_version,
     normalize_metadata,
+    require_version,
     validate_request_id,
 )
+from weightcast.log.messages import PinLimit
+from weightcast.log.registry import Registry
+from weightcast.log.registry_consensus import RegistryChange, RegistryProposer, read_registry
 from weightcast.log.rounds import Operation, Quorum, ResultT
 from weightcast.transport.persistent import OriginConnections
 
@@ -51,15 +54,21 @@ class LogClient:
     async def read_head(
         self, *, timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS
     ) -> LogEntry | None:
-        read = reads.read_head
-        if self._epoch is not None:
-            read = partial(read, on_tails=self._epoch.observe_tails)
-        return await self._run(read, _READ_DESCRIPTION, timeout_seconds)
+        return await self._run(reads.read_head, _READ_DESCRIPTION, timeout_seconds)
 
-    def raise_if_epoch_is_reassigned(self) -> None:
-        """Raise PublisherFencedError if `read_head` has found another publisher with this epoch."""
-        if self._epoch is not None:
-            self._epoch.raise_if_reassigned()
+    async def read_entry_digest(
+        self,
+        version: int,
+        head: LogEntry | None,
+        *,
+        timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS,
+    ) -> str:
+        """Return an empty string if the log up to `head` has no entry for `version`."""
+        return await self._run(
+            lambda quorum: reads.read_entry_digest(quorum, version, head),
+            _READ_DESCRIPTION,
+            timeout_seconds,
+        )
 
     async def read_entries(
         self, first_version: int = 1, *, timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS
@@ -80,7 +89,8 @@ class LogClient:
             if not 1 <= version <= head_version:
                 latest = f"the latest is {head_version}" if head_version else "the log is empty"
                 raise VersionUnavailableError(f"version {version} is not published; {latest}")
-            return (yield from reads.read_page(quorum, version, version))[0]
+            page = yield from reads.read_page(quorum, version, version)
+            return require_version(page[0], version)
 
         return await self._run(read, _READ_DESCRIPTION, timeout_seconds)
 
@@ -94,10 +104,6 @@ class LogClient:
             timeout_seconds,
         )
 
-    async def read_epochs(self, *, timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS) -> set[int]:
-        """The result may lack the head's publisher_epoch."""
-        return await self._run(reads.read_epochs, _READ_DESCRIPTION, timeout_seconds)
-
     async def read_current_epoch(self, *, timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS) -> int:
         tails = await self._run(reads.read_majority_tails, _READ_DESCRIPTION, timeout_seconds)
         return max(tail.epoch for tail in tails)
@@ -109,11 +115,44 @@ class LogClient:
             revocations.read_revoked_versions, _READ_DESCRIPTION, timeout_seconds
         )
 
+    async def read_pin_limit(self, *, timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS) -> PinLimit:
+        tails = await self._run(reads.read_majority_tails, _READ_DESCRIPTION, timeout_seconds)
+        return max(tail.pin_limit for tail in tails)
+
+    async def read_registry(
+        self, tag_name: str = "", *, timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS
+    ) -> Registry:
+        """With `tag_name`, the result has nothing but that tag."""
+        return await self._run(
+            lambda quorum: read_registry(quorum, tag_name), _READ_DESCRIPTION, timeout_seconds
+        )
+
+    async def update_registry(self, change: RegistryChange, timeout_seconds: float) -> Registry:
+        """It needs the publish token. After a timeout, `change` may still take effect."""
+        proposer_id = secrets.token_hex(16)
+        return await self._run(
+            lambda quorum: RegistryProposer(quorum, proposer_id, change).update_registry(),
+            "confirm the change (it may still take effect)",
+            timeout_seconds,
+        )
+
     async def store_revocation(
-        self, version: int, timeout_seconds: float, *, awaits_hosts: bool
+        self,
+        version: int,
+        timeout_seconds: float,
+        *,
+        awaits_hosts: bool,
+        stopped_hosts: tuple[str, ...] = (),
+        is_previous_cluster_stopped: bool = False,
     ) -> None:
         await self._run(
-            lambda quorum: revocations.store_revocation(quorum, version, awaits_hosts=awaits_hosts),
+            lambda quorum: revocations.store_revocation(
+                quorum,
+                version,
+                awaits_hosts=awaits_hosts,
+                stopped_hosts=stopped_hosts,
+                is_previous_cluster_stopped=is_previous_cluster_stopped,
+            ),
             f"{'confirm' if awaits_hosts else 'store'} the revocation of version {version}",
             timeout_seconds,
         )
@@ -126,17 +165,11 @@ class LogClient:
         )
 
     async def acquire_epoch(
-        self,
-        *,
-        min_epoch: int = 1,
-        increment: int = 1,
-        timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS,
+        self, *, min_epoch: int = 1, timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS
     ) -> int:
         """Fence every earlier publisher. Read the head afterward: they may have moved it."""
         self._epoch = await self._run(
-            lambda quorum: proposer.acquire_epoch(
-                quorum, min_epoch, increment, secrets.token_hex(16)
-            ),
+            lambda quorum: proposer.acquire_epoch(quorum, min_epoch),
             "acquire a publisher epoch",
             timeout_seconds,
         )
@@ -153,6 +186,9 @@ class LogClient:
         metadata: Mapping[str, Any] | None,
         table_digest: str = "",
         partition_digests: tuple[UploadDigests, ...] = (),
+        base: VersionReference | None = None,
+        size_bytes: int | None = None,
+        delta_bytes: int | None = None,
         timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS,
     ) -> LogEntry:
         """Publish the version after `expected_head`, or return the entry that has `request_id`.
@@ -160,8 +196,11 @@ class LogClient:
         After any error but PublishOutcomeUnknownError, this call has published nothing.
         """
         validate_request_id(request_id)
+        deadline = time.monotonic() + timeout_seconds
+        settings = await self.read_settings(timeout_seconds=timeout_seconds)
+        version = settings.get_next_version(head_version := get_version(expected_head))
         entry = LogEntry(
-            version=get_version(expected_head) + 1,
+            version=version,
             digest=digest,
             update_id=update_id,
             parent_entry_digest=compute_entry_digest(expected_head),
@@ -171,23 +210,20 @@ class LogClient:
             table_digest=table_digest,
             partition_digests=partition_digests,
             published_unix_seconds=time.time(),
+            skipped_count=version - 1 - head_version,
+            base=base,
+            size_bytes=size_bytes,
+            delta_bytes=delta_bytes,
         )
-        return await self._append_entry(entry, epoch, expected_head, timeout_seconds)
+        return await self._append_entry(entry, epoch, expected_head, deadline - time.monotonic())
 
     async def append_rollback(
         self, expected_head: LogEntry, target: LogEntry, request_id: str, *, timeout_seconds: float
     ) -> LogEntry:
         """Like `append`, for the upload of `target`. It competes within the current epoch."""
         current_epoch = await self.read_current_epoch(timeout_seconds=timeout_seconds)
-        entry = replace(
-            target,
-            version=expected_head.version + 1,
-            parent_entry_digest=compute_entry_digest(expected_head),
-            publisher_epoch=expected_head.publisher_epoch,
-            request_id=request_id,
-            published_unix_seconds=time.time(),
-            rollback_version=target.version,
-        )
+        version = expected_head.version + 1
+        entry = create_rollback_entry(expected_head, target, version, request_id, time.time())
         epoch = max(expected_head.publisher_epoch, current_epoch)
         return await self._append_entry(entry, epoch, expected_head, timeout_seconds)
 
@@ -200,7 +236,7 @@ class LogClient:
         own_epoch = self._epoch if self._epoch and self._epoch.number == epoch else None
         may_skip_prepare = own_epoch is not None and own_epoch.claim_first_round(entry.version)
         attempt = proposer.Proposer(quorum, epoch, expected_head, secrets.token_hex(16))
-        operation = attempt.append_entry(entry, may_skip_prepare, own_epoch)
+        operation = attempt.append_entry(entry, may_skip_prepare)
         try:
             description = f"commit version {entry.version}"
             return await run_operation(self._origins, operation, description, remaining_seconds)

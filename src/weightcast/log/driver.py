@@ -12,6 +12,7 @@ from weightcast.errors import (
     ConfigurationError,
     ConnectionFailedError,
     InsufficientSpaceError,
+    ModelNotFoundError,
     NotReadyError,
     OperationTimeoutError,
     PublisherFencedError,
@@ -37,6 +38,7 @@ _PERSISTENT_ERROR_TYPES = (
     AuthenticationError,
     ConfigurationError,
     InsufficientSpaceError,
+    ModelNotFoundError,
     PublisherFencedError,
 )
 

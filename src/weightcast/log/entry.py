@@ -1,31 +1,33 @@
 """The values that the manifest log stores, and their limits."""
 
 from collections.abc import Mapping
+from datetime import UTC, datetime
 from typing import Any
 
 import msgspec
 from blake3 import blake3
 
 from weightcast.config import DEFAULT_MIN_LEASE_SECONDS, KIB
-from weightcast.errors import ConfigurationError, InvalidMetadataError, LimitExceededError
+from weightcast.errors import (
+    ConfigurationError,
+    InvalidMetadataError,
+    LimitExceededError,
+    VersionUnavailableError,
+)
 from weightcast.format.chunk_table import UploadDigests
-from weightcast.format.partition import MAX_PARTITION_COUNT, Partition
+from weightcast.format.partition import Partition
+from weightcast.format.version_key import VersionReference
 
 MAX_METADATA_BYTES = 64 * KIB
 MAX_METADATA_DEPTH = 32
 MAX_REQUEST_ID_LENGTH = 256
-_PARTITION_DIGESTS_BYTES = 133
-# In MessagePack. Floats grow most: the 4 bytes of "0.0," in JSON become 9.
-MAX_ENTRY_BYTES = (
-    MAX_METADATA_BYTES * 9 // 4 + MAX_PARTITION_COUNT * _PARTITION_DIGESTS_BYTES + 2 * KIB
-)
 
 
 class LogEntry(msgspec.Struct, frozen=True):
     version: int
     digest: str  # Of the version's file names and bytes.
     update_id: str  # Names the upload that holds the bytes and the manifest.
-    parent_entry_digest: str  # Of the entry of `version - 1`; empty for version 1.
+    parent_entry_digest: str  # Of the entry of `parent_version`; empty for the first one.
     publisher_epoch: int
     request_id: str
     metadata: dict[str, Any]
@@ -35,6 +37,27 @@ class LogEntry(msgspec.Struct, frozen=True):
     partition_digests: tuple[UploadDigests, ...] = ()
     published_unix_seconds: float = 0.0  # On the publisher's clock, so it orders nothing.
     rollback_version: int = 0  # The earlier version whose upload a rollback names again.
+    skipped_count: int = 0  # Of the numbers before `version` that a restore has left unused.
+    base: VersionReference | None = None  # Only an adapter's version has one.
+    size_bytes: int | None = None  # Of the files. Like the next, it is only for people to read.
+    delta_bytes: int | None = None  # Of the encoded chunks that the publisher uploaded.
+
+    @property
+    def parent_version(self) -> int:
+        return self.version - 1 - self.skipped_count
+
+    @property
+    def is_restore(self) -> bool:
+        """Whether it is a rollback that skips numbers, which no acceptor grants."""
+        return bool(self.skipped_count and self.rollback_version)
+
+    @property
+    def published_at(self) -> str | None:
+        """RFC 3339, or None for an entry without a time."""
+        if not self.published_unix_seconds:
+            return None
+        published_time = datetime.fromtimestamp(self.published_unix_seconds, UTC)
+        return published_time.isoformat(timespec="milliseconds").replace("+00:00", "Z")
 
     @property
     def digests(self) -> UploadDigests:
@@ -61,7 +84,10 @@ _LATER_FIELDS = [field for field in msgspec.structs.fields(LogEntry) if not fiel
 
 
 class ClusterSettings(msgspec.Struct, frozen=True):
-    """Fixed by `weightcast init`."""
+    """From `weightcast init`. A restore changes the identity and `origin_count`.
+
+    The origins store and compare it unchanged. `Registry.apply_settings` gives the live values.
+    """
 
     cluster_id: str
     lease_seconds: float  # The longest lease. It overrides a greater `min_lease_seconds`.
@@ -69,11 +95,47 @@ class ClusterSettings(msgspec.Struct, frozen=True):
     origin_count: int = 3  # A process with a shorter origin list would miscount a majority.
     min_lease_seconds: float = DEFAULT_MIN_LEASE_SECONDS
     archive_url: str = ""  # Empty if the archive is on the origins' disks.
+    original_cluster_id: str = ""  # From before the first restore. Empty until then.
+    restored_version: int = 0  # Of the entry of the restore that has created this cluster.
+    keep_every: int = 0  # The archive keeps the versions that are its multiples. 0 keeps none.
+    # A higher `max_pin_seconds` from before a change, while pins from that time may remain.
+    previous_pin_seconds: float = 0.0
+    pin_change_count: int = 0  # Orders the values of `max_pin_seconds`.
+    min_next_version: int = 1  # From the last restore. A lower number may name a lost version.
+
+    def get_next_version(self, head_version: int) -> int:
+        return max(head_version + 1, self.min_next_version)
+
+    @property
+    def enforced_pin_seconds(self) -> float:
+        """The age at which a pin ends. A new one can rely only on `max_pin_seconds`."""
+        return max(self.max_pin_seconds, self.previous_pin_seconds)
+
+    @property
+    def lineage_id(self) -> str:
+        """Equal for clusters that share one sequence of version numbers."""
+        if self.archive_url:
+            return blake3(self.archive_url.encode()).hexdigest(16)
+        return self.original_cluster_id or self.cluster_id
 
 
 def get_version(entry: LogEntry | None) -> int:
     """Return the version of `entry`; the head of an empty log is None and has version 0."""
     return entry.version if entry else 0
+
+
+def measure_entry_bytes(entry: LogEntry) -> int:
+    return len(msgspec.msgpack.encode(entry))
+
+
+def require_version(entry: LogEntry, version: int) -> LogEntry:
+    """Return `entry`, the log's first from `version` on, unless a restore has skipped `version`."""
+    if entry.version != version:
+        raise VersionUnavailableError(
+            f"version {version} names nothing: a restore has skipped the numbers from "
+            f"{entry.parent_version + 1} to {entry.version - 1}"
+        )
+    return entry
 
 
 def compute_entry_digest(entry: LogEntry | None) -> str:
@@ -85,6 +147,23 @@ def compute_entry_digest(entry: LogEntry | None) -> str:
         if (value := getattr(entry, field.name)) != field.default:
             fields.append((field.name, value))
     return blake3(msgspec.msgpack.encode(fields, order="deterministic")).hexdigest()
+
+
+def create_rollback_entry(
+    parent: LogEntry, target: LogEntry, version: int, request_id: str, unix_seconds: float
+) -> LogEntry:
+    """Return the entry that follows `parent` as `version`, and names the upload of `target`."""
+    return msgspec.structs.replace(
+        target,
+        version=version,
+        parent_entry_digest=compute_entry_digest(parent),
+        publisher_epoch=parent.publisher_epoch,
+        request_id=request_id,
+        published_unix_seconds=unix_seconds,
+        rollback_version=target.version,
+        delta_bytes=0,
+        skipped_count=version - 1 - parent.version,
+    )
 
 
 def validate_request_id(request_id: object) -> None:

@@ -3,7 +3,7 @@
 from array import array
 from bisect import bisect_left
 
-from weightcast.log.entry import LogEntry
+from weightcast.log.entry import LogEntry, measure_entry_bytes
 
 RESIDENT_ENTRY_COUNT = 32  # Older entries are evicted once they are stored.
 _SEPARATOR = b"\xff"  # It never occurs in UTF-8.
@@ -40,38 +40,47 @@ class _PackedStrings:
 
 
 class EvictedEntries:
-    """The request_id and update_id of versions 1 to `len(self)`."""
+    """The request_id and update_id of the entries up to `last_version`."""
 
     def __init__(self) -> None:
+        self.versions = array("Q")  # Ascending.
+        self.sizes = array("I")  # Of each encoded entry, in bytes.
+        self.rollback_versions: dict[int, int] = {}  # By the version of each rollback.
         self._request_ids = _PackedStrings()
         self._update_ids = _PackedStrings()
-        self.epochs = array("Q")  # Each publisher_epoch, without consecutive duplicates.
-        self.rollback_versions: dict[int, int] = {}  # By the version of each rollback.
 
     def __len__(self) -> int:
-        return len(self._request_ids)
+        return len(self.versions)
+
+    @property
+    def last_version(self) -> int:
+        return self.versions[-1] if self.versions else 0
 
     def add_entry(self, entry: LogEntry) -> None:
-        assert entry.version == len(self) + 1, f"{entry.version=} does not follow {len(self)}"
+        assert entry.parent_version == self.last_version, (
+            f"{entry.version=} does not follow {self.last_version}"
+        )
+        self.versions.append(entry.version)
+        self.sizes.append(measure_entry_bytes(entry))
         self._request_ids.append(entry.request_id)
         self._update_ids.append(entry.update_id)
         if entry.rollback_version:
             self.rollback_versions[entry.version] = entry.rollback_version
-        if entry.publisher_epoch not in self.epochs[-1:]:
-            self.epochs.append(entry.publisher_epoch)
 
     def matches_entry(self, entry: LogEntry) -> bool:
-        index = entry.version - 1
-        stored_ids = self._request_ids[index], self._update_ids[index]
-        return stored_ids == (entry.request_id, entry.update_id)
+        index = bisect_left(self.versions, entry.version)
+        stored = self.versions[index], self._request_ids[index], self._update_ids[index]
+        return stored == (entry.version, entry.request_id, entry.update_id)
 
     def get_update_id(self, version: int) -> str:
-        return self._update_ids[version - 1]
+        """Return an empty string if a restore has skipped `version`."""
+        index = bisect_left(self.versions, version)
+        return self._update_ids[index] if self.versions[index] == version else ""
 
     def find_request_version(self, request_id: str) -> int | None:
         index = self._request_ids.find_last_index(request_id)
-        return None if index is None else index + 1
+        return None if index is None else self.versions[index]
 
     def find_update_version(self, update_id: str) -> int | None:
         index = self._update_ids.find_last_index(update_id)
-        return None if index is None else index + 1
+        return None if index is None else self.versions[index]

@@ -15,6 +15,12 @@ INTERVAL_SAMPLE_COUNT = 7  # Their median ignores 3 pauses, or a burst of 3 shor
 HOST_COUNT_PER_LEASE_SECOND = 250
 # A lease lasts this many times as long as the last renewal took, so overload slows renewals down.
 RENEWAL_LATENCY_FACTOR = 16
+# The renewals that follow an activation are spread over this share of the fleet's shortest lease.
+RENEWAL_SPREAD_FRACTION = 0.1
+
+
+def compute_spread_seconds(host_count: int) -> float:
+    return host_count // HOST_COUNT_PER_LEASE_SECOND * RENEWAL_SPREAD_FRACTION
 
 
 class LeaseDurationPolicy:

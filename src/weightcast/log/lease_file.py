@@ -14,6 +14,7 @@ from typing import NamedTuple
 import msgspec
 from blake3 import blake3
 
+from weightcast.config import MODELS_DIRECTORY_NAME
 from weightcast.errors import ConfigurationError
 from weightcast.log.messages import LeaseRecord
 from weightcast.log.storage import LOG_FILE_NAME
@@ -30,7 +31,7 @@ _FORMAT_NAME = "weightcast leases 2"  # Format 1 has no marker, so its table cou
 
 class SavedTable(NamedTuple):
     records: tuple[LeaseRecord, ...] | None = None  # None if the leases are unknown.
-    table_id: str = ""  # Constant across clean restarts. The origin's heartbeats include it.
+    generation_id: str | None = None  # Of the archive on storage, when the table was saved.
 
 
 class _SavedLeases(msgspec.Struct, frozen=True):
@@ -38,7 +39,7 @@ class _SavedLeases(msgspec.Struct, frozen=True):
     boot_id: str
     boot_seconds: float
     records: tuple[LeaseRecord, ...]
-    table_id: str = ""
+    generation_id: str | None = None
 
     @property
     def marker_path(self) -> Path:
@@ -46,6 +47,9 @@ class _SavedLeases(msgspec.Struct, frozen=True):
 
 
 def _hash_path(directory: Path) -> bytes:
+    """All models of one origin share the result."""
+    if directory.parent.name == MODELS_DIRECTORY_NAME:
+        directory = directory.parent.parent
     return blake3(bytes(directory.resolve())).digest(8)
 
 
@@ -54,27 +58,18 @@ def get_marker_pattern(directory: Path) -> str:
     return f"{MARKER_DIRECTORY}/{_MARKER_PREFIX}{_hash_path(directory).hex()}*"
 
 
-def create_table_id(directory: Path) -> str:
-    """Return a new ID whose prefix is equal only for this `directory` in this boot."""
-    status = directory.stat()
-    directory_id = blake3(f"{read_boot_id()} {status.st_dev} {status.st_ino}".encode()).hexdigest(8)
-    return f"{directory_id}-{secrets.token_hex(16)}"
-
-
-def get_directory_id(table_id: str) -> str:
-    return table_id.partition("-")[0]
-
-
 def _compute_checksum(directory: Path, body: bytes) -> bytes:
     """It covers the log file's inode and change time, so it fails in a copy of `directory`."""
     status = (directory / LOG_FILE_NAME).stat()
     return blake3(f"{_FORMAT_NAME} {status.st_ino} {status.st_ctime_ns} ".encode() + body).digest()
 
 
-def save_leases(directory: Path, records: tuple[LeaseRecord, ...], table_id: str = "") -> None:
+def save_leases(
+    directory: Path, records: tuple[LeaseRecord, ...], generation_id: str | None = None
+) -> None:
     """Call it after the last grant, with the log file closed. A lost file costs only time."""
     marker_id = _hash_path(directory) + secrets.token_bytes(16)
-    saved = _SavedLeases(marker_id, read_boot_id(), get_boot_seconds(), records, table_id)
+    saved = _SavedLeases(marker_id, read_boot_id(), get_boot_seconds(), records, generation_id)
     body = msgspec.msgpack.encode(saved)
     try:
         (path := directory / LEASE_FILE_NAME).touch(mode=0o600)
@@ -111,5 +106,5 @@ def consume_leases(directory: Path) -> SavedTable:
                 for record in saved.records
                 if (remaining_seconds := record.remaining_seconds - elapsed_seconds) > 0
             )
-            return SavedTable(records, saved.table_id)
+            return SavedTable(records, saved.generation_id)
     return SavedTable()

@@ -39,6 +39,7 @@ class LeaseHolder:
         self._deadline_seconds = 0.0
         self.host_count = 0  # How many leases the origins last reported.
         self.serving_version = 0
+        self.granted_pin_seconds = 0.0  # The `max_pin_seconds` of the last granted request.
         # Only a process that admitted on an older version before the start may get a lower one.
         self.activated_version = 0
 
@@ -55,8 +56,8 @@ class LeaseHolder:
         self.serving_version = version
         return release
 
-    def renew_lease(self, duration_seconds: float) -> Operation[bool]:
-        """Return whether a majority has granted the whole of `duration_seconds`."""
+    def renew_lease(self, duration_seconds: float, max_pin_seconds: float = 0.0) -> Operation[bool]:
+        """Return whether a majority has granted the lease."""
         if not self.has_reached_floor:
             return False
         self._sequence += 1
@@ -66,6 +67,7 @@ class LeaseHolder:
             self._sequence,
             self.serving_version,
             duration_seconds,
+            max_pin_seconds,
         )
         # Counted from before the request, so the deadline precedes that of every origin.
         deadline_seconds = self._compute_deadline(duration_seconds)
@@ -76,13 +78,10 @@ class LeaseHolder:
         is_granted = yield from self._quorum.confirm_votes(request, votes)
         if not is_granted or request.sequence != self._sequence:  # Released in the meantime.
             return False
-        excess_seconds = max(0.0, *(duration_seconds - v.max_lease_seconds for v in votes.values()))
-        deadline_seconds = max(
-            deadline_seconds - excess_seconds * USABLE_LEASE_FRACTION, self._deadline_seconds
-        )
+        self.granted_pin_seconds = max_pin_seconds
         if self._can_trust_votes():
             self._set_deadline(deadline_seconds, ErrorCode.LEASE_EXPIRED)
-        return not excess_seconds
+        return True
 
     def observe_version(self, version: int) -> ReleaseLease | None:
         """Give the lease up if `version`, chosen or requested, is too far ahead."""

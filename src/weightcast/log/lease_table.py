@@ -102,9 +102,9 @@ class LeaseTable:
             lease = _Lease(record.sequence, record.version, now_seconds + record.remaining_seconds)
             self._leases[record.holder_id] = max(lease, self._leases.get(record.holder_id, lease))
 
-    def assume_unknown_leases(self) -> None:
+    def assume_unknown_leases(self, min_seconds: float = 0.0) -> None:
         """Act for one lease period as if some host held a lease on the first version."""
-        self.merge([LeaseRecord(UNKNOWN_HOLDER_ID, 0, 1, self._lease_seconds)])
+        self.merge([LeaseRecord(UNKNOWN_HOLDER_ID, 0, 1, max(self._lease_seconds, min_seconds))])
 
     def get_records(self) -> tuple[LeaseRecord, ...]:
         now_seconds = self._clock()

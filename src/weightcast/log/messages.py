@@ -1,6 +1,5 @@
 """The messages of the manifest log and of the lag leases."""
 
-import math
 from collections.abc import Collection
 from enum import Enum
 
@@ -8,10 +7,11 @@ import msgspec
 
 from weightcast.config import MIB
 from weightcast.errors import LimitExceededError
-from weightcast.log.entry import MAX_ENTRY_BYTES, ClusterSettings, LogEntry
+from weightcast.log.entry import ClusterSettings, LogEntry
+from weightcast.log.registry import Registry
 
-MAX_PAGE_BYTES = 8 * MIB  # A quarter of a frame.
-MAX_PAGE_ENTRY_COUNT = MAX_PAGE_BYTES // MAX_ENTRY_BYTES
+MAX_PAGE_BYTES = 2 * MIB  # Over ten times the largest entry.
+MAX_PAGE_ENTRY_COUNT = 1024  # Reading and encoding that many takes a few milliseconds.
 MAX_REVOKED_VERSION_COUNT = 4096  # A host's admission record has space for twice as many.
 MAX_LOG_AGE_SECONDS = 3.0  # An origin that may lack an older entry or revocation is unhealthy.
 
@@ -34,18 +34,27 @@ class Proposal(msgspec.Struct, frozen=True):
     entry: LogEntry
 
 
-class Checkpoint(msgspec.Struct, frozen=True, array_like=True):
-    """The process of each origin that answered after `version` was chosen."""
+class RegistryProposal(msgspec.Struct, frozen=True):
+    ballot: Ballot = Ballot()  # With an archive URL, its epoch is the generation's number.
+    registry: Registry = Registry()
+    proposer_ids: tuple[str, ...] = ()  # Of the latest changes, so that a retry repeats none.
 
-    version: int = 0
-    incarnations: tuple[str, ...] = ()
+
+class RegistryState(msgspec.Struct, frozen=True):
+    promised: Ballot = Ballot()
+    chosen: RegistryProposal = RegistryProposal()
+    accepted: RegistryProposal | None = None  # Only with a higher ballot than `chosen`.
+
+    @property
+    def latest(self) -> RegistryProposal:
+        return self.accepted or self.chosen
 
 
-class EpochGrant(msgspec.Struct, frozen=True, order=True, array_like=True):
-    """Origins that have lost an epoch in a restore can grant its number to another publisher."""
+class PinLimit(msgspec.Struct, frozen=True, order=True, array_like=True):
+    """The `enforced_pin_seconds` of the chosen registry. Hosts apply the highest ballot's."""
 
-    epoch: int
-    publisher_id: str
+    ballot: Ballot = Ballot()
+    seconds: float = 0.0
 
 
 class AcceptorState(msgspec.Struct, frozen=True):
@@ -57,11 +66,10 @@ class AcceptorState(msgspec.Struct, frozen=True):
     accepted: Proposal | None = None
     revoked_versions: tuple[int, ...] = ()  # Ascending.
     discarded: Ballot = Ballot()  # No proposal with a lower ballot is ever chosen.
-    checkpoint: Checkpoint = Checkpoint()  # Its version is stored on the same disk.
-    epoch_grants: tuple[EpochGrant, ...] = ()  # The last one, or several that recovery has merged.
-    # Of the process that learned the head, and then of every peer that its recovery read.
-    # Empty unless all peers answered.
-    recovery_incarnations: tuple[str, ...] = ()
+    is_restore_pending: bool = False  # From `weightcast restore` until `weightcast init`.
+    birth_time_ns: int = 0  # Of the log file in which recovery last finished. 0 if unknown.
+    models: tuple[str, ...] = ()  # Ascending. The named ones, only in the default model's log.
+    registry: RegistryState = RegistryState()
 
 
 class LeaseRecord(msgspec.Struct, frozen=True, array_like=True):
@@ -89,10 +97,10 @@ class Vote(msgspec.Struct, frozen=True, omit_defaults=True):
     chosen: LogEntry | None = None
     reason: str = ""
     lease_count: int = 0  # Of all holders; only in the reply to AcquireLease.
-    max_lease_seconds: float = math.inf  # The holder may use no more of the requested duration.
     # Those of AcceptorState; only in the reply to Prepare.
     discarded: Ballot = Ballot()
     revoked_versions: tuple[int, ...] = ()
+    registry: RegistryProposal | None = None  # The latest; only in the reply to PrepareRegistry.
 
 
 class ClusterRequest(msgspec.Struct, frozen=True):
@@ -103,7 +111,6 @@ class ClusterRequest(msgspec.Struct, frozen=True):
 
 class AcquireEpoch(ClusterRequest, frozen=True):
     epoch: int
-    publisher_id: str = ""
 
 
 class Prepare(ClusterRequest, frozen=True):
@@ -138,6 +145,7 @@ class AcquireLease(ClusterRequest, frozen=True):
     sequence: int  # Orders the messages of one holder, and of the holders of one host.
     version: int  # From now on the holder serves this version or a later one.
     duration_seconds: float  # Replaces the holder's earlier lease, even if that ends later.
+    max_pin_seconds: float = 0.0  # How long after the lease the holder's workers may generate.
 
 
 class ReleaseLease(ClusterRequest, frozen=True):
@@ -155,13 +163,34 @@ class RemoveHost(ClusterRequest, frozen=True):
 class RevokeVersion(ClusterRequest, frozen=True):
     version: int  # Below the head.
     awaits_hosts: bool  # Defer the vote while a host that may generate has not confirmed it.
+    # What the operator has declared. See HostTable.describe_wait.
+    stopped_hosts: tuple[str, ...] = ()
+    is_previous_cluster_stopped: bool = False
 
 
 class ConfirmRevocations(ClusterRequest, frozen=True):
-    """A host has written `versions` to its admission record."""
+    """A host has written the revocations of this connection's notices to its admission record."""
 
     holder_id: str
-    versions: tuple[int, ...]
+    revocation_count: int  # That of the last notice.
+
+
+class PrepareRegistry(ClusterRequest, frozen=True):
+    ballot: Ballot
+
+
+class AcceptRegistry(ClusterRequest, frozen=True):
+    proposal: RegistryProposal
+
+
+class CommitRegistry(ClusterRequest, frozen=True):
+    proposal: RegistryProposal  # Chosen. With an archive URL, the reply follows its write there.
+
+
+class ReadRegistry(ClusterRequest, frozen=True):
+    """The reply is a RegistryState. With `tag_name`, it omits the settings and the other tags."""
+
+    tag_name: str = ""
 
 
 class ReadTail(ClusterRequest, frozen=True):
@@ -173,11 +202,13 @@ class LogTail(msgspec.Struct, frozen=True):
     head: LogEntry | None
     accepted_version: int
     revoked_versions: tuple[int, ...] = ()
-    has_granted_epoch: bool = False  # Since the start of the replica's process.
-    epoch_grants: tuple[EpochGrant, ...] = ()
+    registry_ballot: Ballot = Ballot()  # Of the latest accepted or chosen registry.
+    pin_limit: PinLimit = PinLimit()
 
 
 class ReadEntries(ClusterRequest, frozen=True):
+    """If a restore has skipped `last_version`, the entries end with the next one that exists."""
+
     first_version: int
     last_version: int
 
@@ -190,13 +221,9 @@ class EntryPage(msgspec.Struct, frozen=True):
     head_version: int
     entries: tuple[LogEntry, ...]
 
-
-class ReadEpochs(ClusterRequest, frozen=True):
-    pass
-
-
-class EpochList(msgspec.Struct, frozen=True):
-    epochs: tuple[int, ...]  # Every publisher_epoch of the replica's chosen entries.
+    @property
+    def reaches_head(self) -> bool:
+        return not self.entries or self.entries[-1].version == self.head_version
 
 
 class ReadSettings(msgspec.Struct, frozen=True):
@@ -215,13 +242,18 @@ class ReplicaState(msgspec.Struct, frozen=True):
     origin_count: int
     acceptor: AcceptorState
     page: EntryPage
-    leases: tuple[LeaseRecord, ...]
+    leases: tuple[LeaseRecord, ...]  # Only in a reply whose requested page ends at the head.
     has_saved_leases: bool = False  # `leases` includes the whole table of its previous process.
     head: LogEntry | None = None
+    is_disk_copied: bool = False
+    inactive_reason: str = ""
 
 
 class InitializeReplica(msgspec.Struct, frozen=True):
-    """Stores `settings` unless the replica has some. The reply is the stored ClusterSettings."""
+    """Stores `settings` unless the replica has some, and completes their pending restore.
+
+    The reply is the stored ClusterSettings.
+    """
 
     settings: ClusterSettings
 
@@ -229,9 +261,26 @@ class InitializeReplica(msgspec.Struct, frozen=True):
 class WatchLog(msgspec.Struct, frozen=True):
     """Subscribes the connection to LogNotice, starting with the current one."""
 
+    is_primary: bool = True  # A host sets it at one origin, which notifies it before the others.
 
-class LogNotice(msgspec.Struct, frozen=True):
+
+class RequestWholeHead(msgspec.Struct, frozen=True):
+    """Asks for one more LogNotice on a watching connection, with an unabridged head."""
+
+
+class LogNotice(msgspec.Struct, frozen=True, omit_defaults=True):
     cluster_id: str
     head: LogEntry | None
     requested_version: int  # A version that waits for leases to end, or 0.
-    revoked_versions: tuple[int, ...] = ()
+    revoked_versions: tuple[int, ...] = ()  # At least those that the connection has not received.
+    revocation_count: int = 0  # Of all the origin's revoked versions.
+    head_digest: str = ""  # Only if `head` is abridged: no metadata and no partition digests.
+    pin_limit: PinLimit = PinLimit()
+    has_named_models: bool = False
+    awaits_model_confirmation: bool = False
+
+
+class ConfirmNamedModels(msgspec.Struct, frozen=True):
+    """The holder's workers no longer let another name stand for the default model."""
+
+    holder_id: str

@@ -16,8 +16,6 @@ from weightcast.log.messages import (
     Ballot,
     Commit,
     DiscardProposals,
-    EpochGrant,
-    LogTail,
     Outcome,
     Prepare,
     Proposal,
@@ -45,21 +43,6 @@ class PublisherEpoch:
 
     number: int
     first_unused_version: int
-    publisher_id: str = ""
-    is_reassigned: bool = False  # Since a restore, another publisher has the same `number`.
-
-    def observe_tails(self, tails: Iterable[LogTail]) -> None:
-        """`tails` are a majority's, so without a restore one has this grant or a later one."""
-        grants = [grant for tail in tails for grant in tail.epoch_grants]
-        if grants and max(grants).epoch == self.number:
-            self.is_reassigned |= EpochGrant(self.number, self.publisher_id) not in grants
-
-    def raise_if_reassigned(self) -> None:
-        if self.is_reassigned:
-            raise PublisherFencedError(
-                f"a newer publisher has taken this one's epoch={self.number} since a restore of "
-                "the origins"
-            )
 
     def claim_first_round(self, version: int) -> bool:
         """Return whether round 0 is free for `version`. A ballot carries one value only."""
@@ -68,19 +51,15 @@ class PublisherEpoch:
         return is_unused
 
 
-def acquire_epoch(
-    quorum: Quorum, min_epoch: int = 1, increment: int = 1, publisher_id: str = ""
-) -> Operation[PublisherEpoch]:
-    """Take `min_epoch` if it exceeds the current epoch, or else add `increment` to that."""
+def acquire_epoch(quorum: Quorum, min_epoch: int = 1) -> Operation[PublisherEpoch]:
+    """Take `min_epoch` if it exceeds the current epoch, or else the next one."""
     while True:
         tails = yield from read_majority_tails(quorum)
-        current_epoch = max(tail.epoch for tail in tails)
-        epoch = min_epoch if min_epoch > current_epoch else current_epoch + increment
-        request = AcquireEpoch(quorum.cluster_id, epoch, publisher_id)
+        request = AcquireEpoch(quorum.cluster_id, max(min_epoch, *(t.epoch + 1 for t in tails)))
         votes = yield from quorum.request_votes(request)
         if (yield from quorum.confirm_votes(request, votes)):
             accepted_version = max(vote.accepted_version for vote in select_granted(votes).values())
-            return PublisherEpoch(request.epoch, accepted_version + 1, publisher_id)
+            return PublisherEpoch(request.epoch, accepted_version + 1)
         yield Backoff(f"no majority granted epoch {request.epoch}", is_contended=True)
 
 
@@ -104,35 +83,24 @@ class Proposer:
         self._proposer_id = proposer_id
         self._highest_round = 0
         self._highest_epoch = epoch
-        self._is_parent_lost = False  # Only origins restored from a backup lack a chosen entry.
+        self._is_parent_lost = False  # Only an undeclared restore loses a chosen entry.
         self._is_completion = False  # The prepared proposal is one that an origin had accepted.
         self._revoked_round_count = 0
         self.has_proposed = False  # Whether some origin may have accepted the candidate.
         self.has_discarded = False  # Whether a majority has granted DiscardProposals.
         self.chosen: LogEntry | None = None
 
-    def append_entry(
-        self, entry: LogEntry, may_skip_prepare: bool, own_epoch: PublisherEpoch | None = None
-    ) -> Operation[LogEntry]:
+    def append_entry(self, entry: LogEntry, may_skip_prepare: bool) -> Operation[LogEntry]:
         """Return the chosen entry with the request_id of `entry`.
 
         PublisherFencedError, HeadChangedError and VersionUnavailableError mean that `entry` is
-        never chosen, or that a restore of the origins has lost it.
+        never chosen, or that an undeclared restore has lost it.
         """
         # One round trip without a disk write, after which fencing is a certain failure.
         tails = yield from read_majority_tails(self._quorum)
-        if own_epoch is not None:
-            own_epoch.observe_tails(tails)
-            own_epoch.raise_if_reassigned()
         log_epoch = max(tail.epoch for tail in tails)
-        if log_epoch < self._epoch and any(tail.has_granted_epoch for tail in tails):
-            raise PublisherFencedError(
-                f"a newer publisher with epoch={log_epoch} has taken over since a restore of the "
-                f"origins; this one has epoch={self._epoch}"
-            )
         self._highest_epoch = max(self._epoch, log_epoch)
         self._observe_accepted_versions(tail.accepted_version for tail in tails)
-        # Restored origins may also lack the epoch.
         if may_skip_prepare and log_epoch == self._epoch and not self._is_parent_lost:
             yield from self.propose_entry(Proposal(Ballot(self._epoch), entry))
         while self._is_open and not self._is_fenced:
@@ -144,7 +112,7 @@ class Proposer:
         return self.get_result(entry)
 
     def resolve_proposals(self) -> Operation[bool]:
-        """Choose or discard every earlier proposal. Return False after a new epoch or a restore."""
+        """Choose or discard every earlier proposal. Return False if no ballot can succeed."""
         while True:
             yield from self.run_ballot(candidate=None)
             if self.has_discarded or self.chosen is not None:
@@ -165,7 +133,7 @@ class Proposer:
                 f"which has epoch={self._epoch}"
             )
         if chosen is None:
-            raise HeadChangedError(f"the origins no longer have version {entry.version - 1}")
+            raise HeadChangedError(f"the origins no longer have version {entry.parent_version}")
         raise HeadChangedError(f"an earlier publish completed as version {entry.version}")
 
     def run_ballot(self, candidate: LogEntry | None) -> Operation[None]:

@@ -1,23 +1,26 @@
 """Operations that read the log. They change nothing, so the fleet token is enough. No I/O."""
 
 from collections import Counter
-from collections.abc import Callable, Iterable
 
 from weightcast.errors import ConfigurationError
-from weightcast.log.entry import ClusterSettings, LogEntry, get_version
+from weightcast.log.entry import ClusterSettings, LogEntry, compute_entry_digest, get_version
 from weightcast.log.messages import (
     EntryPage,
-    EpochList,
     FindRequest,
     LogTail,
     ReadEntries,
-    ReadEpochs,
     ReadSettings,
     ReadTail,
 )
-from weightcast.log.rounds import Backoff, Operation, Quorum, get_majority_count, run_round
-
-_NO_MAJORITY = Backoff("no majority of the origins answered")
+from weightcast.log.rounds import (
+    NO_MAJORITY,
+    Backoff,
+    Operation,
+    Quorum,
+    get_majority_count,
+    read_from_majority,
+    run_round,
+)
 
 
 def read_settings(origin_count: int) -> Operation[ClusterSettings]:
@@ -48,12 +51,7 @@ def get_highest_head(tails: dict[int, LogTail]) -> LogEntry | None:
 
 
 def read_majority_tails(quorum: Quorum) -> Operation[list[LogTail]]:
-    request = ReadTail(quorum.cluster_id)
-    while True:
-        tails = yield from run_round(request, LogTail, quorum.indexes, quorum.has_majority)
-        if quorum.has_majority(tails):
-            return list(tails.values())
-        yield _NO_MAJORITY
+    return read_from_majority(ReadTail(quorum.cluster_id), LogTail, len(quorum.indexes))
 
 
 def is_head_decided(quorum: Quorum, tails: dict[int, LogTail]) -> bool:
@@ -66,9 +64,7 @@ def is_head_decided(quorum: Quorum, tails: dict[int, LogTail]) -> bool:
     return count >= quorum.majority_count
 
 
-def read_head(
-    quorum: Quorum, on_tails: Callable[[Iterable[LogTail]], None] = lambda _: None
-) -> Operation[LogEntry | None]:
+def read_head(quorum: Quorum) -> Operation[LogEntry | None]:
     """Return the latest entry, linearizably. The origins resolve an undecided one meanwhile."""
     request = ReadTail(quorum.cluster_id)
     while True:
@@ -76,18 +72,17 @@ def read_head(
             request, LogTail, quorum.indexes, lambda tails: is_head_decided(quorum, tails)
         )
         if is_head_decided(quorum, tails):
-            on_tails(tails.values())
             return get_highest_head(tails)
         if quorum.has_majority(tails):
             yield Backoff(f"version {get_version(get_highest_head(tails)) + 1} is undecided")
         else:
-            yield _NO_MAJORITY
+            yield NO_MAJORITY
 
 
 def read_page(
     quorum: Quorum, first_version: int, last_version: int
 ) -> Operation[tuple[LogEntry, ...]]:
-    """Return one or more entries from `first_version`, which must be chosen, from any origin."""
+    """Return one or more entries from `first_version`, at most the head's, from any origin."""
     request = ReadEntries(quorum.cluster_id, first_version, last_version)
 
     def get_longest(pages: dict[int, EntryPage]) -> tuple[LogEntry, ...]:
@@ -102,16 +97,25 @@ def read_page(
         yield Backoff(f"no origin that answered has version {first_version}")
 
 
-def read_entries(
-    quorum: Quorum, first_version: int, last_version: int | None = None
-) -> Operation[list[LogEntry]]:
-    """Return the entries from `first_version` to `last_version` or the head."""
+def read_entries(quorum: Quorum, first_version: int) -> Operation[list[LogEntry]]:
+    """Return the entries from `first_version` to the head."""
     head_version = get_version((yield from read_head(quorum)))
-    stop_version = head_version if last_version is None else min(last_version, head_version)
     entries: list[LogEntry] = []
-    while (next_version := max(first_version, 1) + len(entries)) <= stop_version:
-        entries += yield from read_page(quorum, next_version, stop_version)
-    return entries
+    next_version = max(first_version, 1)
+    while next_version <= head_version:
+        entries += yield from read_page(quorum, next_version, head_version)
+        next_version = entries[-1].version + 1
+    return [entry for entry in entries if entry.version <= head_version]
+
+
+def read_entry_digest(quorum: Quorum, version: int, head: LogEntry | None) -> Operation[str]:
+    """Return the digest of the entry of `version` in the log up to `head`, or an empty string."""
+    if head is None or version > head.version:
+        return ""
+    if version == head.parent_version:
+        return head.parent_entry_digest
+    entry = head if version == head.version else (yield from read_page(quorum, version, version))[0]
+    return compute_entry_digest(entry) if entry.version == version else ""
 
 
 def find_request(quorum: Quorum, request_id: str) -> Operation[LogEntry | None]:
@@ -126,13 +130,3 @@ def find_request(quorum: Quorum, request_id: str) -> Operation[LogEntry | None]:
         if is_complete(pages):
             return next((page.entries[0] for page in pages.values() if page.entries), None)
         yield Backoff(f"no origin that answered has version {head_version}")
-
-
-def read_epochs(quorum: Quorum) -> Operation[set[int]]:
-    """Return the publisher_epoch of every entry before the head, and possibly the head's."""
-    request = ReadEpochs(quorum.cluster_id)
-    while True:
-        replies = yield from run_round(request, EpochList, quorum.indexes, quorum.has_majority)
-        if quorum.has_majority(replies):
-            return {epoch for reply in replies.values() for epoch in reply.epochs}
-        yield _NO_MAJORITY

@@ -8,13 +8,22 @@ from weightcast.log.reads import read_head, read_majority_tails
 from weightcast.log.rounds import Backoff, Operation, Quorum, describe_refusals
 
 
-def store_revocation(quorum: Quorum, version: int, *, awaits_hosts: bool) -> Operation[None]:
+def store_revocation(
+    quorum: Quorum,
+    version: int,
+    *,
+    awaits_hosts: bool,
+    stopped_hosts: tuple[str, ...] = (),
+    is_previous_cluster_stopped: bool = False,
+) -> Operation[None]:
     """With `awaits_hosts`, return once no host can generate on `version` without knowing of it.
 
     Each lease was granted by one of this majority, which either waits for that host, or had sent
-    it the revocation before the grant.
+    it the revocation before the grant. The last two arguments are the operator's declarations.
     """
-    request = RevokeVersion(quorum.cluster_id, version, awaits_hosts)
+    request = RevokeVersion(
+        quorum.cluster_id, version, awaits_hosts, stopped_hosts, is_previous_cluster_stopped
+    )
     while True:
         votes = yield from quorum.request_votes(request)
         if (yield from quorum.confirm_votes(request, votes)):

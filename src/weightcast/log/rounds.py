@@ -33,6 +33,7 @@ class Backoff:
     is_contended: bool = False  # Another proposer needs time to finish its ballot.
 
 
+NO_MAJORITY = Backoff("no majority of the origins answered")
 Operation = Generator[Round | Backoff, Any, ResultT]
 
 
@@ -54,6 +55,21 @@ def get_majority_count(origin_count: int) -> int:
     return origin_count // 2 + 1
 
 
+def read_from_majority(
+    request: msgspec.Struct, reply_type: type[ReplyT], origin_count: int
+) -> Operation[list[ReplyT]]:
+    """Repeat `request` until a majority answers it in one round."""
+
+    def has_majority(replies: dict[int, ReplyT]) -> bool:
+        return len(replies) >= get_majority_count(origin_count)
+
+    while True:
+        replies = yield from run_round(request, reply_type, range(origin_count), has_majority)
+        if has_majority(replies):
+            return list(replies.values())
+        yield NO_MAJORITY
+
+
 def get_recovery_peer_count(origin_count: int) -> int:
     """Return how many of an origin's peers intersect every majority that includes the origin."""
     return origin_count - get_majority_count(origin_count) + 1
@@ -69,7 +85,7 @@ def find_chosen(votes: dict[int, Vote]) -> LogEntry | None:
 
 def describe_refusals(votes: dict[int, Vote]) -> str:
     reasons = sorted({vote.reason for vote in votes.values() if vote.reason})
-    return "; ".join(reasons) or "no majority of the origins answered"
+    return "; ".join(reasons) or NO_MAJORITY.reason
 
 
 class Quorum:

@@ -22,11 +22,12 @@ from weightcast.log.database import open_database
 from weightcast.log.entry import LogEntry
 from weightcast.log.evicted_entries import RESIDENT_ENTRY_COUNT, EvictedEntries
 from weightcast.log.messages import AcceptorState
+from weightcast.system.birth_time import read_birth_time_ns
 from weightcast.system.directories import sync_directory
 
 logger = logging.getLogger(__name__)
 
-LOG_FORMAT_VERSION = 5  # Earlier formats have the same tables, and records with fewer fields.
+LOG_FORMAT_VERSION = 6  # Earlier formats have the same tables, and other optional fields.
 LOG_FILE_NAME = "log.sqlite3"
 _SCHEMA = """
 CREATE TABLE acceptor (
@@ -73,6 +74,7 @@ class LogStorage:
                 self.acceptor, self.evicted, self.entries = self._load_state()
         except sqlite3.Error as error:
             raise self._convert_error(error) from error
+        self.birth_time_ns = read_birth_time_ns(self._path)
 
     def save_state(self, acceptor: AcceptorState, new_entries: Sequence[LogEntry]) -> None:
         """Store both in one transaction, and return after fsync."""
@@ -89,14 +91,18 @@ class LogStorage:
             raise self._convert_error(error) from error
 
     def read_entries(self, versions: range) -> list[LogEntry]:
-        """Raises ChecksumMismatchError if one of the stored entries has become unreadable."""
+        """`versions` starts and ends with stored ones.
+
+        Raises ChecksumMismatchError if one of the entries has become unreadable.
+        """
         try:
             rows = self._database.execute(
                 "SELECT body, checksum FROM entries WHERE version BETWEEN ? AND ? ORDER BY version",
                 (versions.start, versions.stop - 1),
             )
             entries = [_decode_record(row, LogEntry) for row in rows]
-            if [entry.version for entry in entries] != list(versions):
+            links = [versions.start, *(entry.parent_version for entry in entries[1:]), versions[-1]]
+            if [entry.version for entry in (*entries[:1], *entries)] != links:
                 raise ChecksumMismatchError("the stored versions are not consecutive")
         except (sqlite3.Error, ChecksumMismatchError) as error:
             raise ChecksumMismatchError(
@@ -128,10 +134,11 @@ class LogStorage:
                 raise ChecksumMismatchError(str(error)) from error
             raise
         accepted = acceptor.accepted
-        if accepted is not None and accepted.entry.version != len(evicted) + len(entries) + 1:
+        head_version = entries[-1].version if entries else 0
+        if accepted is not None and accepted.entry.parent_version != head_version:
             raise ChecksumMismatchError(
-                f"the accepted version={accepted.entry.version} does not follow "
-                f"the {len(evicted) + len(entries)} stored ones"
+                f"the accepted version={accepted.entry.version} does not follow the stored "
+                f"{head_version=}"
             )
         return acceptor, evicted, entries
 
@@ -140,12 +147,13 @@ class LogStorage:
         evicted = EvictedEntries()
         entries: deque[LogEntry] = deque()
         rows = self._database.execute("SELECT body, checksum FROM entries ORDER BY version")
-        for version, row in enumerate(rows, start=1):
-            entries.append(_decode_record(row, LogEntry))
-            if entries[-1].version != version:
+        for row in rows:
+            expected_version = entries[-1].version if entries else 0
+            entries.append(entry := _decode_record(row, LogEntry))
+            if entry.parent_version != expected_version:
                 raise ChecksumMismatchError(
-                    f"the stored versions are not consecutive: found {entries[-1].version}, "
-                    f"expected {version}"
+                    f"the stored versions are not consecutive: version {entry.version} follows "
+                    f"{entry.parent_version}, expected {expected_version}"
                 )
             if len(entries) > RESIDENT_ENTRY_COUNT:
                 evicted.add_entry(entries.popleft())

@@ -1,4 +1,4 @@
-"""The origin process: a log replica, the chunk archive and the fleet's membership on one port."""
+"""The origin process: each model's log replica, chunk archive and fleet membership on one port."""
 
 import asyncio
 import contextlib
@@ -6,19 +6,19 @@ import logging
 import os
 from pathlib import Path
 
+from weightcast.archive.space import ArchiveSpace
 from weightcast.config import ClusterConfig, parse_address
 from weightcast.errors import ConfigurationError
 from weightcast.fleet.messages import ReadOriginHealth
-from weightcast.origin.content_service import ContentService
-from weightcast.origin.fleet_service import FleetService
-from weightcast.origin.health import get_health, report_health
-from weightcast.origin.log_service import LogService
 from weightcast.origin.metrics import report_metrics
-from weightcast.origin.pinned_versions import PinnedVersions
+from weightcast.origin.models.health import report_health
+from weightcast.origin.models.registry import ModelRegistry
+from weightcast.origin.models.services import ModelServices
+from weightcast.origin.planner.supervisor import PlannerSupervisor
+from weightcast.origin.restore import check_restore_is_complete
 from weightcast.system.directories import lock_directory
 from weightcast.system.runtime import run_until_stopped
-from weightcast.transport.persistent import OriginConnections
-from weightcast.transport.router import Role, Router
+from weightcast.transport.router import Router
 from weightcast.transport.server import Server
 
 logger = logging.getLogger(__name__)
@@ -45,28 +45,19 @@ async def serve_origin(
 ) -> None:
     address = find_own_address(config, advertised_address)
     config.require_secret("publish_token")
-    router = Router()
-    server = Server(config, listen_address, router)
+    server = Server(config, listen_address, Router())
+    planner = PlannerSupervisor(config, address)
+    server.handle_planner_socket = planner.add_socket
+    space = ArchiveSpace(archive_limit_bytes)
     async with contextlib.AsyncExitStack() as stack:
         stack.callback(os.close, lock_directory(data_directory))
-        peers = await stack.enter_async_context(OriginConnections(config, Role.PUBLISH))
-        log_service = LogService(address, data_directory, router, peers)
-        stack.callback(log_service.close)
-        fleet_service = FleetService(config, address, router, peers, log_service, data_directory)
-        content_service = ContentService(
-            config,
-            address,
-            data_directory,
-            server,
-            peers,
-            log_service,
-            PinnedVersions(fleet_service),
-            archive_limit_bytes,
-        )
-        services = log_service, content_service, fleet_service
-        router.add(ReadOriginHealth, lambda _connection, _message: get_health(*services))
-        server.http_routes["/health"] = lambda: report_health(*services)
-        server.http_routes["/metrics"] = lambda: report_metrics(*services)
+        check_restore_is_complete(data_directory)
+        default_stack = stack.enter_context(contextlib.ExitStack())
+        default = ModelServices(server, address, data_directory, space, default_stack)
+        registry = ModelRegistry(server, address, data_directory, space, default)
+        server.router.add(ReadOriginHealth, lambda _connection, _message: registry.get_health())
+        server.http_routes["/health"] = lambda: report_health(registry.get_health(), default.log)
+        server.http_routes["/metrics"] = lambda: report_metrics(registry)
         await stack.enter_async_context(server)
         logger.info("origin started: address=%s data_directory=%s", address, data_directory)
-        await run_until_stopped(stop, log_service.run(), content_service.run(), fleet_service.run())
+        await run_until_stopped(stop, default.run(), registry.run(), planner.run())

@@ -2,23 +2,25 @@
 
 from collections.abc import Mapping
 
-from weightcast.codec.base_ranges import copy_bytes
+from weightcast.codec.base_ranges import copy_base_range, copy_bytes
 from weightcast.codec.delta_decoder import subtract_delta
-from weightcast.format.encoding import Encoding
-from weightcast.format.manifest import ChunkRange
+from weightcast.format.linear_checksum import LinearChecksum
+from weightcast.format.manifest import ChunkRange, Manifest
 from weightcast.format.safetensors import Header
 from weightcast.format.version_data import VersionData
 from weightcast.publisher.file_pool import FilePool
-from weightcast.publisher.window_encoder import ChunkResult
+from weightcast.system.heap import allocate_buffer
 from weightcast.system.parallel import MAX_THREAD_COUNT, run_in_parallel
 from weightcast.tensors.spool import unmap_pages
+
+_MAX_UNCOMMITTED_SHARE = 1 / 8  # Of the model. After a failed publish, the rest is sent raw.
 
 
 class Base:
     """Owns the files of `data`, which are from `pool`. Those of other ranks are empty.
 
-    The files are never trusted: a delta is sent only where they match `data.table`. So whatever a
-    failed publish or a memory error has done to them costs bytes, and cannot cause a wrong delta.
+    The files are never trusted: a delta is sent only where they match their checksums. So whatever
+    a failed publish or a memory error has done to them costs bytes, and cannot cause a wrong delta.
     """
 
     def __init__(
@@ -34,47 +36,56 @@ class Base:
         self.data = data
         self.headers = headers
         self.pool = pool
-        self.uncommitted_deltas: list[
-            tuple[ChunkRange, bytes | memoryview]
-        ] = []  # Applied in place.
+        self.linear_checksums: Mapping[ChunkRange, LinearChecksum] = {}  # Of some chunks.
+        self._uncommitted_deltas: list[tuple[ChunkRange, bytes]] = []  # Applied in place.
+        self._uncommitted_size = 0
         self._is_spooled = is_spooled
-
-    def get_checksums(self, byte_range: ChunkRange) -> tuple[bytes, ...]:
-        indexes = self.data.layout.find_chunks(byte_range)
-        return tuple(self.data.table.get_row(index).checksum for index in indexes)
 
     def read_range(self, byte_range: ChunkRange, output: memoryview) -> None:
         copy_bytes(output, self.data.get_range(byte_range))
         self.unmap_range()  # Reading one byte of a file may map megabytes of it.
 
-    def is_intact(self) -> bool:
-        corrupt_indexes = []
+    def read_unit(self, manifest: Manifest, byte_range: ChunkRange) -> memoryview:
+        """Return the bytes that the deltas of `manifest` compare `byte_range` with."""
+        if manifest.base_extents is None:
+            return self.data.get_range(byte_range)
+        output = allocate_buffer(byte_range.length)
+        copy_base_range(manifest, byte_range, self.read_range, output)
+        return output
+
+    def has_chunk(self, byte_range: ChunkRange, checksum: bytes) -> bool:
+        """Return whether `byte_range` is one chunk, whose row has the XXH3 `checksum`."""
+        index = self.data.layout.find_chunks(byte_range).start
+        is_chunk = self.data.layout.locate_chunk(index) == byte_range
+        return is_chunk and self.data.table.get_row(index).checksum == checksum
+
+    def is_intact(self, byte_range: ChunkRange | None = None) -> bool:
+        """Check the chunks that overlap `byte_range`, or all."""
+        layout, corrupt_indexes = self.data.layout, []
 
         def check_chunk(index: int) -> None:
             if not self.data.table.get_row(index).matches_checksum(self.data.get_chunk(index)):
                 corrupt_indexes.append(index)
-            self.unmap_range(self.data.layout.locate_chunk(index))
+            self.unmap_range(layout.locate_chunk(index))
 
-        run_in_parallel(check_chunk, range(self.data.layout.chunk_count), MAX_THREAD_COUNT)
+        indexes = layout.find_chunks(byte_range) if byte_range else range(layout.chunk_count)
+        run_in_parallel(check_chunk, indexes, 1 if byte_range else MAX_THREAD_COUNT)
         return not corrupt_indexes
 
-    def add_uncommitted_deltas(
-        self, window: ChunkRange, chunk_size: int, results: list[ChunkResult]
-    ) -> None:
-        for start, result in zip(range(0, window.length, chunk_size), results, strict=True):
-            if result.encoding is Encoding.DELTA:
-                length = min(chunk_size, window.length - start)
-                byte_range = ChunkRange(window.file_index, window.offset + start, length)
-                self.uncommitted_deltas.append((byte_range, result.payload))
+    def add_uncommitted_delta(self, byte_range: ChunkRange, payload: bytes) -> None:
+        """The next publish reverts it, so that it needs no download to be sparse."""
+        self._uncommitted_size += len(payload)
+        if self._uncommitted_size <= _MAX_UNCOMMITTED_SHARE * sum(f.size for f in self.data.files):
+            self._uncommitted_deltas.append((byte_range, payload))
 
     def revert_uncommitted_deltas(self) -> None:
-        def revert_delta(item: tuple[ChunkRange, bytes | memoryview]) -> None:
+        def revert_delta(item: tuple[ChunkRange, bytes]) -> None:
             byte_range, payload = item
             content = self.data.get_range(byte_range)
             subtract_delta(payload, content, content)
             self.unmap_range(byte_range)
 
-        deltas, self.uncommitted_deltas = self.uncommitted_deltas, []
+        deltas, self._uncommitted_deltas, self._uncommitted_size = self._uncommitted_deltas, [], 0
         run_in_parallel(revert_delta, deltas)
 
     def unmap_range(self, byte_range: ChunkRange | None = None) -> None:

@@ -1,12 +1,9 @@
 """Decides what the next deltas refer to, and keeps that base from one publish to the next."""
 
-from collections.abc import Mapping
-
 import msgspec
 
 from weightcast.archive.interface import VersionReader
 from weightcast.archive.messages import FullCopyNeed
-from weightcast.format.encoding import EncodedChunk, Encoding
 from weightcast.format.manifest import Manifest
 from weightcast.log.entry import LogEntry
 from weightcast.publisher.base import Base
@@ -35,7 +32,12 @@ class BaseKeeper:
     def plan_overwrite(self, snapshot: Snapshot, is_link_slow: bool) -> Manifest | None:
         """Assume that the base is the head. Return None unless `snapshot` may overwrite it now."""
         base = self.base
-        if snapshot.data.files or not base or base.pool is not snapshot.pool:
+        if (
+            snapshot.data.files
+            or snapshot.is_captured
+            or not base
+            or base.pool is not snapshot.pool
+        ):
             return None
         if not snapshot.has_layout_of(base) or not self._wait_for_full_copy(0):
             return None
@@ -84,17 +86,6 @@ class BaseKeeper:
             return snapshot.data.manifest
         return plan_delta_upload(snapshot, manifest, base.read_range)
 
-    def record_failed_upload(
-        self, snapshot: Snapshot, payloads: Mapping[int, EncodedChunk]
-    ) -> None:
-        """The next publish reverts its deltas, so that it needs no download to be sparse."""
-        if self.base and self.base.data.files is snapshot.data.files:
-            self.base.uncommitted_deltas = [
-                (snapshot.data.layout.locate_chunk(index), chunk.payload)
-                for index, chunk in payloads.items()
-                if chunk.encoding is Encoding.DELTA
-            ]
-
     def adopt_committed_upload(
         self, snapshot: Snapshot, request: PublishRequest, entry: LogEntry, need: FullCopyNeed
     ) -> None:
@@ -105,9 +96,10 @@ class BaseKeeper:
             self._storage.start_full_copy(base)
 
     def transfer_files_to(self, snapshot: Snapshot) -> None:
-        """Drop the base, which `snapshot` has overwritten."""
-        self.base = None
-        snapshot.keep_borrowed_files()
+        """Drop the base if `snapshot` has overwritten it."""
+        if self.base and self.base.data.files is snapshot.data.files:
+            self.base = None
+            snapshot.keep_borrowed_files()
 
     def replace_base(self, base: Base | None, request: PublishRequest) -> None:
         previous, self.base = self.base, base

@@ -4,6 +4,8 @@ Each tensor is assigned to one rank, which collects its shards and uploads it in
 safetensors file. A rank therefore copies, hashes and uploads about 1/N of the model.
 """
 
+import contextlib
+import itertools
 from collections.abc import ItemsView, Iterable, Mapping, Sequence
 from typing import Any, NamedTuple
 
@@ -15,6 +17,11 @@ from weightcast.config import GIB
 from weightcast.errors import ConfigurationError, InvalidWeightsError
 from weightcast.format.manifest import FileSpec
 from weightcast.publisher.publisher import Publisher
+from weightcast.publisher.ranks.device_exchange import (
+    DeviceExchange,
+    compute_device_digests,
+    find_exchange_device,
+)
 from weightcast.publisher.ranks.gloo_group import GlooGroup
 from weightcast.publisher.ranks.local_shards import LocalShards
 from weightcast.publisher.ranks.shard_holders import HolderElection, ShardKey
@@ -32,10 +39,10 @@ from weightcast.publisher.request import PublishRequest
 from weightcast.publisher.snapshot import Snapshot
 from weightcast.publisher.snapshot_factory import build_source
 from weightcast.tensors.cast import TensorCast
-from weightcast.tensors.flat_tensor import FlatTensor
+from weightcast.tensors.flat_tensor import FlatTensor, iterate_shapes
 from weightcast.tensors.input_files import InputFiles, PathLike
 from weightcast.tensors.model_format import ModelFormat
-from weightcast.tensors.source import SkippedSegment, SourceFile
+from weightcast.tensors.source import Segment, SkippedSegment, Source, SourceFile
 
 _TRANSFER_BATCH_SIZE = 1 * GIB  # Of whole tensors; bounds the host copies of accelerator shards.
 
@@ -44,14 +51,25 @@ class _Inputs(NamedTuple):
     shards: list[TensorShard]
     required_names: list[str]
     redistributed_names: list[str]
+    device_type: str | None  # Set if this rank may exchange its shards on that kind of device.
+
+
+class _Contents(NamedTuple):
+    replica_digests: dict[str, bytes]
+    extra_specs: list[FileSpec]  # Only those of rank 0 count.
+
+
+class _Layout(NamedTuple):
+    digest: bytes
+    has_exchange: bool  # The rank has the device memory for a DeviceExchange.
 
 
 class _Arguments(NamedTuple):
     is_generator: bool
-    extra_specs: list[FileSpec]  # Only those of rank 0 count.
-    model_format: ModelFormat
+    model_format: ModelFormat  # Only that of rank 0 counts.
     cast: TensorCast
     source_ranks_digest: bytes
+    model: str
 
 
 class DistributedPublisher(Publisher):
@@ -71,6 +89,7 @@ class DistributedPublisher(Publisher):
     ) -> None:
         self._group = self._gloo_group = GlooGroup(ranks, origins)
         self._source_ranks: dict[ShardKey, int] = {}  # Of the last publish from generators.
+        self._may_exchange_on_device = options.get("device_copy") is True
         super().__init__(origins, **options)
 
     def _create_snapshot(
@@ -84,38 +103,52 @@ class DistributedPublisher(Publisher):
         plans: list[TensorPlan] = []
         source_ranks: dict[ShardKey, int] = {}
         previous_ranks, self._source_ranks = self._source_ranks, {}
-        holder_ranks = None
+        sources: list[Source] = []
+        holder_ranks = device = None
+        exchange: DeviceExchange | None = None
 
         def open_arguments() -> _Arguments:
             if group.rank == 0:
-                files = input_files.open_files(None, extra_files)
-                extra_source_files[:] = request.cast.update_configuration(files)
-            specs = [file.spec for file in extra_source_files]
+                extra_source_files[:] = input_files.open_files(None, extra_files)
             model_format = ModelFormat.from_files(extra_source_files)
             digest = blake3(msgspec.msgpack.encode(previous_ranks)).digest()
-            return _Arguments(_is_generator(weights), specs, model_format, request.cast, digest)
+            model = self._config.model
+            return _Arguments(_is_generator(weights), model_format, request.cast, digest, model)
 
         def open_inputs() -> _Inputs:
+            nonlocal device
             if holder_ranks is None:
                 check_redistribution_members(redistributions)
                 local_shards.add_collection()
+                if self._may_exchange_on_device:
+                    device = find_exchange_device(local_shards.segments.values(), group.size)
             if local_shards.item_error is not None:
                 raise local_shards.item_error
             return _Inputs(
                 list(local_shards.shards.values()),
                 local_shards.required_names,
                 local_shards.redistributed_names,
+                device and device.type,
             )
 
-        def hash_replicas() -> dict[str, bytes]:
+        def describe_contents() -> _Contents:
             check_redistribution_order(item.redistributed_names for item in inputs)
-            return local_shards.compute_digests(find_replicated_names(shards_by_rank, group.rank))
+            if group.rank == 0:
+                shapes = iterate_shapes(itertools.chain(*shards_by_rank))
+                extra_source_files[:] = cast.update_configuration(extra_source_files, shapes)
+            names = find_replicated_names(shards_by_rank, group.rank)
+            specs = [file.spec for file in extra_source_files]
+            if device is None:
+                return _Contents(local_shards.compute_digests(names), specs)
+            replicas = {name: local_shards.segments[name] for name in names}
+            return _Contents(compute_device_digests(replicas, device), specs)
 
-        def lay_out_shards() -> bytes:
-            """Return the digest of the layout, which each rank computes for itself."""
+        def lay_out_shards() -> _Layout:
+            """Each rank computes the layout for itself."""
+            nonlocal exchange
             plans[:], aliases = plan_ownership(
                 shards_by_rank,
-                digests_by_rank,
+                [item.replica_digests for item in contents],
                 (name for item in inputs for name in item.required_names),
                 is_single_file=model_format.is_adapter(
                     shard.name for shards in shards_by_rank for shard in shards
@@ -130,29 +163,41 @@ class DistributedPublisher(Publisher):
                     for index, (rank, _) in enumerate(plan.sources)
                 )
                 plans[:] = use_holders(plans, holder_ranks, shards_by_rank)
-            tensors = [_describe_tensor(plan, local_shards, group.rank) for plan in plans]
+            if device is not None and _has_remote_shards(plans):
+                with contextlib.suppress(torch.OutOfMemoryError):
+                    exchange = DeviceExchange(plans, local_shards.segments, device)
+            received = exchange.received_segments if exchange else {}
+            tensors = [_describe_tensor(item, local_shards, group.rank, received) for item in plans]
             files = self._snapshots.lay_out_tensors(tensors, aliases, model_format)
             for file in files:
                 file.is_local = file.rank == group.rank
             other_files = extra_source_files or [
                 SourceFile(spec.name, [SkippedSegment(spec.size)], is_local=False)
-                for spec in extra_specs
+                for spec in contents[0].extra_specs
             ]
-            source = build_source(files, other_files)
-            snapshots.append(self._snapshots.allocate_snapshot(source, input_files))
-            request.scale_default_timeout(snapshots[0].data.manifest.total_size)
-            if _has_remote_shards(plans):
-                snapshots[0].copy_all()
+            sources.append(source := build_source(files, other_files))
+            request.scale_default_timeout(source.total_size)
             layout = msgspec.msgpack.encode((source.file_specs, source.headers), order="sorted")
-            return blake3(layout).digest()
+            return _Layout(blake3(layout).digest(), exchange is not None)
+
+        def read_source() -> None:
+            if needs_host_transfer:
+                snapshots.append(Snapshot(sources[0], input_files, self._snapshots.memory_pool))
+                snapshots[0].copy_all()
+            else:
+                snapshots.append(self._snapshots.allocate_snapshot(sources[0], input_files))
 
         try:
             arguments = group.run_on_all(open_arguments, _Arguments, request)
-            _, extra_specs, model_format, cast, _ = arguments[0]
+            model_format, cast = arguments[0].model_format, arguments[0].cast
+            if len(models := sorted({item.model for item in arguments})) > 1:
+                raise ConfigurationError(f"model differs between the ranks: {models}")
             if len({item.source_ranks_digest for item in arguments}) > 1:
                 previous_ranks = {}  # An interrupt has let only some ranks update theirs.
             if any(item.cast != cast for item in arguments):
-                raise ConfigurationError("dtype or keep_dtype differs between the ranks")
+                raise ConfigurationError(
+                    "dtype, keep_dtype or quantization differs between the ranks"
+                )
             local_shards = LocalShards(model_format, cast)
             try:
                 if any(item.is_generator for item in arguments):
@@ -170,12 +215,20 @@ class DistributedPublisher(Publisher):
                     group.disconnect(error)
                 raise
             shards_by_rank = [rank_inputs.shards for rank_inputs in inputs]
-            digests_by_rank = group.run_on_all(hash_replicas, dict[str, bytes], request)
-            if len(set(group.run_on_all(lay_out_shards, bytes, request))) > 1:
+            if len({item.device_type for item in inputs}) > 1:
+                device = None
+            contents = group.run_on_all(describe_contents, _Contents, request)
+            layouts = group.run_on_all(lay_out_shards, _Layout, request)
+            if len({item.digest for item in layouts}) > 1:
                 raise ConfigurationError(
                     "partition_count or partition_of differs between the ranks"
                 )
-            if _has_remote_shards(plans):
+            needs_host_transfer = _has_remote_shards(plans)
+            if exchange is not None and all(item.has_exchange for item in layouts):
+                group.run_transfer(exchange.transfer_shards, request)
+                needs_host_transfer = False
+            group.run_on_all(read_source, None, request)
+            if needs_host_transfer:
                 _transfer_shards(plans, local_shards, snapshots[0], group, request)
         except BaseException:
             input_files.close()
@@ -200,11 +253,15 @@ def _has_remote_shards(plans: Sequence[TensorPlan]) -> bool:
     return any(rank != plan.owner_rank for plan in plans for rank, _ in plan.sources)
 
 
-def _describe_tensor(plan: TensorPlan, local_shards: LocalShards, own_rank: int) -> FlatTensor:
-    """The shards of other ranks are skipped."""
+def _describe_tensor(
+    plan: TensorPlan, local_shards: LocalShards, own_rank: int, received: Mapping[ShardKey, Segment]
+) -> FlatTensor:
+    """The shards of other ranks are skipped, unless they are `received` on the device."""
     segments = [
-        local_shards.segments[plan.name] if rank == own_rank else SkippedSegment(length)
-        for rank, length in plan.sources
+        local_shards.segments[plan.name]
+        if rank == own_rank
+        else received.get((plan.name, index), SkippedSegment(length))
+        for index, (rank, length) in enumerate(plan.sources)
     ]
     content = SourceFile(plan.name, segments)
     return FlatTensor(plan.name, plan.dtype, plan.shape, content, rank=plan.owner_rank)

@@ -6,18 +6,21 @@ from collections.abc import Iterator
 from typing import NamedTuple
 
 from weightcast.archive.interface import VersionReader
-from weightcast.errors import HeadChangedError, PublisherFencedError, RequestConflictError
+from weightcast.errors import (
+    ConfigurationError,
+    HeadChangedError,
+    PublisherFencedError,
+    RequestConflictError,
+)
 from weightcast.format.chunk_table import UploadDigests
+from weightcast.format.version_key import VersionReference
 from weightcast.log.client import LogClient
-from weightcast.log.entry import LogEntry
+from weightcast.log.disk_loss import describe_lost_entry
+from weightcast.log.entry import LogEntry, compute_entry_digest, get_version
 from weightcast.publisher.request import PublishRequest
 from weightcast.publisher.schema_check import SchemaCheck
 from weightcast.publisher.snapshot import Snapshot
-from weightcast.system.randomness import private_random
 from weightcast.transport.persistent import OriginConnections
-
-# Publishers whose clocks are behind the same restored epoch rarely take equal ones.
-MAX_EPOCH_INCREMENT = 1000
 
 
 class LogState(NamedTuple):
@@ -49,13 +52,35 @@ def check_retry_operation(entry: LogEntry, rollback_version: int = 0) -> None:
         )
 
 
+def _check_model_kind(model: str, head: LogEntry | None, base: VersionReference | None) -> None:
+    """Every version of an adapter has a base in the same model, and no other version has one."""
+    if head is None or (base and base.model) == (head.base and head.base.model):
+        return
+    if head.base is None:
+        raise ConfigurationError(f"{model=} is no adapter, so its versions cannot have a base")
+    raise ConfigurationError(
+        f"{model=} is an adapter of model {head.base.model!r}: pass base=({head.base.model!r}, "
+        f"VERSION) or --base {head.base.model}:VERSION, or publish under another name"
+    )
+
+
+def _check_retry_base(entry: LogEntry, request: PublishRequest) -> None:
+    """A tag may have moved since the first attempt."""
+    has_number = request.base is not None and isinstance(request.base[1], int)
+    if has_number and entry.base != request.resolved_base:
+        raise RequestConflictError(
+            f"request_id={entry.request_id!r} already published version {entry.version} on "
+            f"base={entry.base}, but this call has base={request.base}"
+        )
+
+
 class LogWriter:
     def __init__(self, origins: OriginConnections, archive: VersionReader) -> None:
         self._log = LogClient(origins)
+        self._model = origins.config.model
         self._schema_check = SchemaCheck(archive)
         self._epoch = 0
-        self._previous_epochs: set[int] = set()  # Of the entries before this publisher's first.
-        self._has_committed = False
+        self._known_entry: LogEntry | None = None  # The newest that it has read or committed.
         self._fenced_message: str | None = None
 
     async def prepare(self, request: PublishRequest, snapshot: Snapshot) -> LogState:
@@ -77,18 +102,9 @@ class LogWriter:
     async def acquire_epoch(self, request: PublishRequest) -> None:
         """Fence all older publishers, unless this one already has an epoch."""
         if not self._epoch:
-            # Origins restored from a backup have forgotten epochs. With the time as a lower bound,
-            # a new publisher still exceeds those, and never shares one with one that survived.
             self._epoch = await self._log.acquire_epoch(
-                min_epoch=int(1000 * time.time()),
-                increment=private_random.randint(1, MAX_EPOCH_INCREMENT),
-                timeout_seconds=request.remaining_seconds,
+                min_epoch=int(1000 * time.time()), timeout_seconds=request.remaining_seconds
             )
-            await self._read_previous_epochs(request)
-
-    async def _read_previous_epochs(self, request: PublishRequest) -> None:
-        epochs = await self._log.read_epochs(timeout_seconds=request.remaining_seconds)
-        self._previous_epochs |= epochs
 
     async def commit(
         self,
@@ -99,9 +115,6 @@ class LogWriter:
     ) -> LogEntry:
         """Append the entry of a durable upload, or return the one that has the request's ID."""
         while True:
-            if head is not None and not self._has_committed:
-                await self._read_previous_epochs(request)
-                self._previous_epochs.add(head.publisher_epoch)
             try:
                 entry = await self._log.append(
                     epoch=self._epoch,
@@ -112,14 +125,18 @@ class LogWriter:
                     update_id=snapshot.data.update_id,
                     request_id=request.request_id,
                     metadata=request.metadata,
+                    base=request.resolved_base,
+                    size_bytes=snapshot.data.manifest.total_size,
+                    delta_bytes=request.delta_bytes,
                     timeout_seconds=request.remaining_seconds,
                 )
-            except HeadChangedError:  # An unknown outcome was a success, or the log was restored.
+            except HeadChangedError:  # An unknown outcome was a success, or a rollback came first.
                 head = (await self._read_and_check(request, snapshot)).head
                 continue
             check_retry_operation(entry)
+            _check_retry_base(entry, request)
             check_retry_digest(entry, digests.digest)
-            self._has_committed = True
+            self._known_entry = max(entry, head or entry, key=get_version)
             self._schema_check.record_commit(entry.digest, snapshot)
             return entry
 
@@ -132,33 +149,32 @@ class LogWriter:
             self._fenced_message = str(error)
             raise
 
-    async def _is_newer_epoch(self, epoch: int, request: PublishRequest) -> bool:
-        """After a restore, a publisher whose clock is behind takes a lower epoch than this one's.
-
-        So any epoch counts as newer that the log lacked at this publisher's first commit. Until
-        that commit an older publisher's entry can still be chosen, so only a restore makes it so.
-        """
-        if not self._epoch or epoch == self._epoch:
-            return False
-        if epoch > self._epoch:
-            return True
-        return epoch not in self._previous_epochs and (
-            self._has_committed
-            or await self._log.read_current_epoch(timeout_seconds=request.read_timeout_seconds)
-            < self._epoch
-        )
+    async def _read_head(self, request: PublishRequest) -> LogEntry | None:
+        """Raise if the log has lost an entry, because a publish could then reuse its number."""
+        known = self._known_entry
+        head = await self._log.read_head(timeout_seconds=request.read_timeout_seconds)
+        if known is not None and head != known:
+            logged_digest = await self._log.read_entry_digest(
+                known.version, head, timeout_seconds=request.read_timeout_seconds
+            )
+            if logged_digest != compute_entry_digest(known):
+                settings = await self._log.read_settings()
+                raise ConfigurationError(describe_lost_entry(known.version, head, settings))
+        self._known_entry = head
+        return head
 
     async def _read_and_check(self, request: PublishRequest, snapshot: Snapshot) -> LogState:
-        head = await self._log.read_head(timeout_seconds=request.read_timeout_seconds)
+        head = await self._read_head(request)
+        _check_model_kind(self._model, head, request.resolved_base)
         if head is not None and request.may_be_retry:
             existing_entry = await self._log.find_request(
                 request.request_id, timeout_seconds=request.read_timeout_seconds
             )
             if existing_entry is not None:
                 check_retry_operation(existing_entry)
+                _check_retry_base(existing_entry, request)
                 return LogState(head, existing_entry, self._epoch, request.request_id)
-        self._log.raise_if_epoch_is_reassigned()
-        if head is not None and await self._is_newer_epoch(head.publisher_epoch, request):
+        if head is not None and 0 < self._epoch < head.publisher_epoch:
             raise PublisherFencedError(
                 f"a newer publisher (epoch={head.publisher_epoch}) has published version "
                 f"{head.version}; this one has epoch={self._epoch}"

@@ -1,20 +1,21 @@
 """Finds published versions by their metadata."""
 
-import contextlib
 import json
 from collections.abc import Mapping, Sequence
 from typing import Any
 
 from weightcast.archive.access import open_archive
-from weightcast.config import TlsConfig, load_config
+from weightcast.config import DEFAULT_MODEL, TlsConfig, load_config
 from weightcast.log.entry import LogEntry, normalize_metadata
+from weightcast.log.registry import Registry
 from weightcast.publisher.request import PublishedVersion
-from weightcast.system.loop_thread import LoopThread
+from weightcast.system.loop_thread import run_blocking
 
 
 def find_versions(
     metadata: Mapping[str, Any] | None = None,
     *,
+    model: str = DEFAULT_MODEL,
     origins: str | Sequence[str] | None = None,
     fleet_token: str | None = None,
     tls: TlsConfig | None = None,
@@ -27,15 +28,22 @@ def find_versions(
     that resumes from a checkpoint repeats its steps, so several versions can have the same step.
     """
     expected = normalize_metadata(metadata)
-    config = load_config(origins, fleet_token=fleet_token, tls=tls)
+    config = load_config(origins, fleet_token=fleet_token, tls=tls, model=model)
 
-    async def read_entries() -> list[LogEntry]:
+    async def read_log() -> tuple[Registry, list[LogEntry]]:
         async with open_archive(config, archive_url) as (log, _):
-            return await log.read_entries(timeout_seconds=timeout_seconds)
+            registry = await log.read_registry(timeout_seconds=timeout_seconds)
+            return registry, await log.read_entries(timeout_seconds=timeout_seconds)
 
-    with contextlib.closing(LoopThread()) as loop:
-        entries = loop.run(read_entries())
-    return [PublishedVersion.from_entry(e) for e in entries if _has_items(e.metadata, expected)]
+    registry, entries = run_blocking(read_log())
+    tags: dict[int, tuple[str, ...]] = {}
+    for name, version in registry.tags:
+        tags[version] = (*tags.get(version, ()), name)
+    return [
+        PublishedVersion.from_entry(entry, tags.get(entry.version, ()))
+        for entry in entries
+        if _has_items(entry.metadata, expected)
+    ]
 
 
 def _has_items(metadata: Mapping[str, Any], expected: Mapping[str, Any]) -> bool:

@@ -6,7 +6,7 @@ from typing import TYPE_CHECKING
 
 from weightcast.publisher.request import PublishRequest
 from weightcast.publisher.session import PublishSession
-from weightcast.transport.metrics import DurationHistogram, Metric, create_families
+from weightcast.transport.metrics import DurationHistogram, Metric, assign_model, create_families
 
 if TYPE_CHECKING:
     from prometheus_client.core import Metric as MetricFamily
@@ -15,7 +15,8 @@ if TYPE_CHECKING:
 class PublisherMetrics:
     """A Prometheus collector: `prometheus_client.REGISTRY.register(publisher.metrics)`."""
 
-    def __init__(self, session: PublishSession) -> None:
+    def __init__(self, session: PublishSession, model: str) -> None:
+        self._model = model
         self._session = session
         self._version = 0
         self._outcome_counts = {"published": 0, "failed": 0}
@@ -45,7 +46,7 @@ class PublisherMetrics:
             Metric("phase_seconds_total", "Time by phase.", self._phase_seconds.copy(), "phase"),
             Metric("publish_seconds", "Time from the call to the commit.", self._durations),
         ]
-        return create_families("weightcast_learner", metrics)
+        return create_families("weightcast_learner", assign_model(self._model, metrics))
 
     def record_call(self, request: PublishRequest) -> None:
         """Call it when control returns to the learner."""

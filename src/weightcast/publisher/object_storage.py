@@ -16,6 +16,7 @@ from weightcast.archive.objects.full_copy import write_own_files
 from weightcast.archive.objects.packs import PackName
 from weightcast.archive.objects.reader import ObjectReader
 from weightcast.errors import (
+    ArchiveTakenOverError,
     PublisherFencedError,
     PublishOutcomeUnknownError,
     StorageUnavailableError,
@@ -116,7 +117,7 @@ class ObjectStorage:
             except PublisherFencedError:  # Another cluster's claim has taken the record's number.
                 raise
             except WeightcastError as error:
-                if not request.remaining_seconds:
+                if isinstance(error, ArchiveTakenOverError) or not request.remaining_seconds:
                     raise PublishOutcomeUnknownError(
                         f"the origins accepted version {entry.version}, but its entry is not "
                         f"archived ({error}): retry with request_id={entry.request_id}"

@@ -25,12 +25,11 @@ from weightcast.errors import ChecksumMismatchError, InsufficientSpaceError
 from weightcast.format.chunk_table import ChunkTable, UploadDigests
 from weightcast.format.digest import hash_chunk
 from weightcast.format.encoding import Encoding
-from weightcast.format.manifest import MIN_CHUNK_SIZE, ChunkRange
+from weightcast.format.manifest import MIN_CHUNK_SIZE
 from weightcast.publisher.object_storage import run_storage_request
 from weightcast.publisher.origin_upload import OriginUpload
 from weightcast.publisher.ranks.rank_group import RankGroup
 from weightcast.publisher.request import PublishRequest
-from weightcast.publisher.seeder import interleave_partitions
 from weightcast.publisher.segment_writer import SegmentWriter
 from weightcast.publisher.upload_buffer import UploadBuffer
 from weightcast.publisher.window_encoder import ChunkResult
@@ -75,9 +74,6 @@ class ObjectUpload(OriginUpload):
     def begin(self, epoch: int, request: PublishRequest) -> None:
         if self._group.rank == 0:
             super().begin(epoch, request)
-
-    def order_windows(self, windows: list[ChunkRange]) -> list[ChunkRange]:
-        return interleave_partitions(self._manifest, windows)
 
     def is_limited_by_link(self) -> bool:
         return self._segments.is_limited_by_link() or super().is_limited_by_link()
@@ -125,7 +121,7 @@ class ObjectUpload(OriginUpload):
             raise
         request.end_phase("origins")
 
-    def abort(self, cause: BaseException) -> None:
+    def abort(self, cause: BaseException | None) -> None:
         super().abort(cause)
         if isinstance(cause, InsufficientSpaceError):
             for origin in self._origins:

@@ -15,7 +15,6 @@ from weightcast.errors import (
     WeightcastError,
 )
 from weightcast.format.chunk_table import UploadDigests
-from weightcast.format.manifest import ChunkRange
 from weightcast.publisher.request import PublishRequest
 from weightcast.publisher.upload_buffer import UploadBuffer
 from weightcast.publisher.window_encoder import ChunkResult
@@ -68,9 +67,6 @@ class OriginUpload:
             for origin in self._origins
         ]
 
-    def order_windows(self, windows: list[ChunkRange]) -> list[ChunkRange]:
-        return windows  # The buffer's backlog relies on the origins' ascending order.
-
     def is_limited_by_link(self) -> bool:
         return self.buffer.is_limited_by_link()
 
@@ -111,7 +107,7 @@ class OriginUpload:
         self.raise_if_failed(request)
         return self._is_decided.is_set()
 
-    def abort(self, cause: BaseException) -> None:
+    def abort(self, cause: BaseException | None) -> None:
         """Tell the origins that no entry will ever name this upload."""
         for task in self._tasks:
             task.cancel()

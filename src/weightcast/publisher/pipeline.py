@@ -1,115 +1,218 @@
-"""Takes each window of a snapshot through an encoder, while the origins pull the finished ones."""
+"""Takes each window of a snapshot through the encoder, while the origins pull the finished ones."""
 
+import contextlib
 import logging
+import threading
+from collections.abc import Callable, Iterable
+from concurrent.futures import Future, InvalidStateError, wait
+from typing import Any, TypeVar
 
 from weightcast.config import MIB
-from weightcast.format.manifest import ChunkRange
+from weightcast.errors import WeightcastError
+from weightcast.format.manifest import ChunkRange, Manifest
+from weightcast.kernels.loader import get_kernels
 from weightcast.publisher.base import Base
-from weightcast.publisher.comparison import Comparison
-from weightcast.publisher.encoder_pool import MAX_ENCODER_COUNT, EncoderPool
 from weightcast.publisher.origin_upload import OriginUpload
-from weightcast.publisher.payload_proof import PayloadProof
 from weightcast.publisher.request import PublishRequest
+from weightcast.publisher.seeder import interleave_partitions
 from weightcast.publisher.snapshot import Snapshot
-from weightcast.publisher.window_encoder import ChunkResult, WindowJob
-from weightcast.system.parallel import MAX_CODING_THREAD_COUNT, MAX_THREAD_COUNT
+from weightcast.publisher.window_encoder import Chunk, WindowEncoder
+from weightcast.system.control_group import get_core_count
+from weightcast.system.parallel import MAX_CODING_THREAD_COUNT, MAX_THREAD_COUNT, run_in_parallel
+from weightcast.system.threads import ThreadPool
 
 logger = logging.getLogger(__name__)
 
+ResultT = TypeVar("ResultT")
+
+MAX_ENCODER_COUNT = 16  # More threads are slower, because they queue for the GIL.
+MIN_WINDOW_SIZE = 4 * MIB  # Each window costs the learner a few acquisitions of the GIL.
+MAX_WINDOW_SIZE = 64 * MIB
+# Windows are shorter near both ends, so that hosts start early and all threads finish together.
+_WINDOWS_PER_DISTANCE = 16
 _FAILURE_CHECK_SECONDS = 0.1
 _SPOOLED_BYTES_PER_THREAD = 256 * MIB  # Each thread has up to three windows in memory.
+# True saves a fifth of the first pass's CPU time where memory is slow and BLAKE3 is fast, as with
+# AVX-512. It is off because `publish_async` then blocks up to 2.5 times as long, and without
+# AVX-512 commits no sooner. Turn it on if only the commit matters. See journal/linear-proof.md.
+HASHES_WHILE_BLOCKED = False
 
 
-class UploadPipeline:
-    """One pass over the snapshot. It finds the deltas itself, unless there is a `comparison`."""
+class Pipeline:
+    """`send_windows` compares each window itself, unless `start_comparison` was called."""
 
     def __init__(
         self,
         snapshot: Snapshot,
+        manifest: Manifest,
         base: Base | None,
-        comparison: Comparison | None,
-        upload: OriginUpload,
-        encoders: EncoderPool,
         request: PublishRequest,
+        threads: ThreadPool,
+        *,
+        is_interleaved: bool,
     ) -> None:
+        self.manifest = manifest
+        self.encoder = WindowEncoder(snapshot, manifest, base)
         self.was_limited_by_link = False
-        self.proof = PayloadProof(snapshot.data, base)
         self._snapshot = snapshot
-        self._comparison = comparison
         self._base = base
-        self._upload = upload
-        self._encoders = encoders
         self._request = request
-        self._is_sparse = snapshot.data.manifest.is_sparse
-        self._rejected_indexes: list[int] = []
+        self._threads = threads
+        self._thread_count = _count_threads(snapshot, manifest)
+        # An upload to the origins relies on ascending order.
+        windows = _list_windows(snapshot, manifest, self.encoder.unit_size)
+        self._windows = interleave_partitions(manifest, windows) if is_interleaved else windows
+        self._compared_chunks: dict[ChunkRange, Future[list[Chunk]]] = {}
+        self._comparison: Future[None] | None = None
+        self._comparison_lock = threading.Lock()
+        self._allows_dense_deltas = False
+        self._senders = threading.Semaphore(self._thread_count)
+        self._may_send = threading.Event()
+        self._may_send.set()
         self._is_stopped = False
 
-    def add_all_chunks(self) -> None:
-        """Afterward the snapshot's files and its rows of the chunk table are complete."""
-        manifest = self._snapshot.data.manifest
-        windows = self._upload.order_windows(self._snapshot.list_windows(manifest, self._base))
-        if self._comparison:  # Hashes, proofs and uploads would prolong the learner's wait.
-            self._comparison.wait_until_complete(self._request)
+    def start_comparison(self, *, allows_dense_deltas: bool) -> None:
+        """Leave it to `compare_windows`. Until that ends, only spare cores hash for the upload.
+
+        Without a spare core, one thread does, if the link is slow or a chunk has many changes.
+        Otherwise the upload would gain less than the learner loses. See journal/update-profile.md.
+        """
+        self._compared_chunks = {window: Future() for window in self._windows}
+        self._comparison, self._allows_dense_deltas = Future(), allows_dense_deltas
+        if not (HASHES_WHILE_BLOCKED and self.manifest.is_sparse):  # Then the senders hash.
+            spare_count = get_core_count() - self._thread_count
+            self._senders = threading.Semaphore(max(1, spare_count))
+            if spare_count <= 0 and self.manifest.is_sparse and not allows_dense_deltas:
+                self._may_send.clear()
+
+    def compare_windows(self) -> None:
+        """The step of `publish_async` that blocks the learner. It never waits for the network.
+
+        Afterward the caller may change its weights. If it raises, the upload fails too.
+        """
+        assert self._comparison is not None, "start_comparison was not called"
         try:
-            self._encoders.run_in_parallel(self._add_window, windows, self._count_threads())
+            with self._comparison_lock:
+                self.run_on_threads(self._compare_window, self._windows)
+                if not self._is_stopped:
+                    self._snapshot.detach_source()
+            self._comparison.set_result(None)
+        except BaseException as error:
+            error_class = type(error) if isinstance(error, WeightcastError) else WeightcastError
+            failure = error_class(f"nothing was published: reading the weights raised {error!r}")
+            futures: list[Future[Any]] = [self._comparison, *self._compared_chunks.copy().values()]
+            for future in futures:
+                with contextlib.suppress(InvalidStateError):
+                    future.set_exception(failure)
+            raise
         finally:
-            self._is_stopped = True
-        if self._rejected_indexes:
+            self._senders.release(self._thread_count)
+            self._may_send.set()
+
+    def wait_for_comparison(self) -> None:
+        if self._comparison is not None:
+            self._wait_for_result(self._comparison)
+
+    def send_windows(self, upload: OriginUpload, *, may_compress: bool) -> None:
+        """Afterward the snapshot's files and its rows of the chunk table are complete."""
+
+        def send_next_window(_: object) -> None:
+            with self._senders:  # `compare_windows` ends the wait.
+                try:
+                    self._send_window(next(windows), upload, may_compress, has_failed)
+                except BaseException:
+                    has_failed.set()  # After Ctrl-C, no other thread may wait for a stalled link.
+                    raise
+
+        windows, has_failed = iter(self._windows), threading.Event()
+        self._may_send.wait(self._request.remaining_seconds)
+        self.run_on_threads(send_next_window, self._windows)
+        self.wait_for_comparison()
+        if rejected_ranges := self.encoder.rejected_ranges:
             logger.warning(
                 "sending chunks raw, because their base or payload failed its checksum: "
                 "update_id=%s chunk_count=%d first_index=%d",
-                manifest.update_id,
-                len(self._rejected_indexes),
-                min(self._rejected_indexes),
+                self.manifest.update_id,
+                len(rejected_ranges),
+                self._snapshot.data.layout.find_chunks(min(rejected_ranges)).start,
             )
 
-    def _count_threads(self) -> int:
-        if self._snapshot.is_spooled:
-            thread_count = self._snapshot.local_manifest.total_size // _SPOOLED_BYTES_PER_THREAD
-            return min(max(2, thread_count), MAX_CODING_THREAD_COUNT)
-        if not self._is_sparse:  # They outpace any link, and each keeps its arrays in the heap.
-            return MAX_THREAD_COUNT
-        return MAX_THREAD_COUNT if self._comparison else MAX_ENCODER_COUNT
+    def run_on_threads(
+        self, function: Callable[[ChunkRange], None], ranges: Iterable[ChunkRange]
+    ) -> None:
+        run_in_parallel(function, ranges, self._thread_count, self._threads)
 
-    def _add_window(self, window: ChunkRange) -> None:
-        upload, reserved_length = self._upload, 0 if self._is_sparse else window.length
-        try:
+    def stop(self) -> None:
+        """Return once nothing writes to the base, and it knows the deltas that it can revert."""
+        self._is_stopped = True
+        with self._comparison_lock:
+            while self._compared_chunks:
+                if (future := self._compared_chunks.popitem()[1]).done() and not future.exception():
+                    self.encoder.encode_changes(future.result())
+
+    def _compare_window(self, window: ChunkRange) -> None:
+        if self._request.is_cancelled:
+            raise self._request.create_timeout_error("the call was interrupted")
+        if not self._is_stopped:
+            chunks = self.encoder.compare_window(
+                window, may_be_dense=self._allows_dense_deltas, hashes_leaves=HASHES_WHILE_BLOCKED
+            )
+            chunk_size = self.manifest.chunk_size
+            if any(not item.scan and item.byte_range.length == chunk_size for item in chunks):
+                self._may_send.set()
+            self._compared_chunks[window].set_result(chunks)
+
+    def _send_window(
+        self,
+        window: ChunkRange,
+        upload: OriginUpload,
+        may_compress: bool,
+        has_failed: threading.Event,
+    ) -> None:
+        reserved_length = 0 if self.manifest.is_sparse else window.length
+        upload.raise_if_failed(self._request)
+        while not upload.buffer.reserve(reserved_length, _FAILURE_CHECK_SECONDS):
             upload.raise_if_failed(self._request)
-            while not upload.buffer.reserve(reserved_length, _FAILURE_CHECK_SECONDS):
-                upload.raise_if_failed(self._request)
-                if self._is_stopped:
-                    return
-            if compress := upload.is_limited_by_link():
-                self.was_limited_by_link = True
-            results = self._encode_window(window, compress=compress)
-        except BaseException:
-            self._is_stopped = True  # After Ctrl-C, no other thread may wait for a stalled link.
-            raise
-        indexes = self._snapshot.data.layout.find_chunks(window)
-        self._rejected_indexes += [
-            index for index, result in zip(indexes, results, strict=True) if result.is_rejected
-        ]
-        upload.add_chunks(indexes, results, reserved_length)
-
-    def _encode_window(self, window: ChunkRange, *, compress: bool) -> list[ChunkResult]:
-        snapshot, base, manifest = self._snapshot, self._base, self._snapshot.data.manifest
-        indexes = snapshot.data.layout.find_chunks(window)
-        if self._comparison:
-            chunks = zip(indexes, self._comparison.take_results(window), strict=True)
-            results = [self._complete_chunk(*chunk, compress=compress) for chunk in chunks]
+            if has_failed.is_set():
+                return
+        if compress := may_compress and upload.is_limited_by_link():
+            self.was_limited_by_link = True
+        if self._comparison is None:
+            chunks = self.encoder.compare_window(window, may_be_dense=compress, hashes_leaves=True)
         else:
-            results = self._encoders.run_job(snapshot.create_job(window, manifest, base, compress))
-        results = [self.proof.prove_result(*chunk) for chunk in zip(indexes, results, strict=True)]
-        snapshot.unmap_range(window)
-        if base is not None:
-            base.unmap_range(window)
-        return results
+            chunks = self._wait_for_result(self._compared_chunks[window])
+            del self._compared_chunks[window]
+        results = self.encoder.encode_window(chunks, compress=compress)
+        self._snapshot.unmap_range(window)
+        if self._base is not None:
+            self._base.unmap_range(window)
+        upload.add_chunks(self._snapshot.data.layout.find_chunks(window), results, reserved_length)
 
-    def _complete_chunk(self, index: int, result: ChunkResult, *, compress: bool) -> ChunkResult:
-        if not result.is_deferred:
-            return result
-        data = self._snapshot.data
-        offset, chunk_size = data.layout.locate_chunk(index).offset, data.manifest.chunk_size
-        job = WindowJob(offset, data.get_chunk(index), chunk_size, compress)
-        [full_result] = self._encoders.run_job(job)
-        return full_result._replace(is_rejected=full_result.is_rejected or result.is_rejected)
+    def _wait_for_result(self, future: Future[ResultT]) -> ResultT:
+        if not wait([future], self._request.remaining_seconds).done:
+            raise self._request.create_timeout_error("the weights are still being compared")
+        return future.result()
+
+
+def _count_threads(snapshot: Snapshot, manifest: Manifest) -> int:
+    count = MAX_ENCODER_COUNT if get_kernels() else MAX_CODING_THREAD_COUNT
+    if snapshot.is_spooled:
+        spooled_count = snapshot.local_manifest.total_size // _SPOOLED_BYTES_PER_THREAD
+        count = min(max(2, spooled_count), MAX_CODING_THREAD_COUNT)
+    elif not manifest.is_sparse:  # They outpace any link, and each keeps its arrays in the heap.
+        count = min(count, MAX_THREAD_COUNT)
+    return min(get_core_count(), count)
+
+
+def _list_windows(snapshot: Snapshot, manifest: Manifest, unit_size: int) -> list[ChunkRange]:
+    min_size = max(MIN_WINDOW_SIZE, unit_size)
+    max_size = MAX_WINDOW_SIZE if manifest.is_sparse and not snapshot.is_spooled else 0
+    total_size, position, windows = snapshot.local_manifest.total_size, 0, []
+    for file_index, file in enumerate(snapshot.local_manifest.files):
+        offset = 0
+        while offset < file.size:
+            size = min(max_size, min(position, total_size - position) // _WINDOWS_PER_DISTANCE)
+            length = min(max(min_size, size - size % min_size), file.size - offset)
+            windows.append(ChunkRange(file_index, offset, length))
+            offset, position = offset + length, position + length
+    return windows

@@ -10,14 +10,15 @@ from collections.abc import Callable, Iterable, Mapping, Sequence
 from concurrent.futures import Future
 from typing import Any, Concatenate, ParamSpec, Self, TypeVar
 
-from weightcast.config import MIB, TlsConfig, load_config
+from weightcast.config import DEFAULT_MODEL, MIB, TlsConfig, load_config
 from weightcast.errors import ConfigurationError, OperationTimeoutError, WeightcastError
 from weightcast.fleet.readiness import wait_for_fleet
 from weightcast.format.manifest import Manifest
 from weightcast.kernels.loader import start_loading_kernels
 from weightcast.publisher.call_guard import CallGuard
-from weightcast.publisher.comparison import Comparison
+from weightcast.publisher.confirmation import DEFAULT_TRUST_HOSTS
 from weightcast.publisher.metrics import PublisherMetrics
+from weightcast.publisher.pipeline import Pipeline
 from weightcast.publisher.publish_future import PublishFuture
 from weightcast.publisher.ranks.rank_group import RankGroup
 from weightcast.publisher.request import PublishedVersion, PublishRequest
@@ -26,7 +27,7 @@ from weightcast.publisher.session import PublishSession
 from weightcast.publisher.snapshot import Snapshot
 from weightcast.publisher.snapshot_factory import SnapshotFactory
 from weightcast.system.interrupts import call_uninterrupted, is_in_logging_call
-from weightcast.system.loop_thread import LoopThread
+from weightcast.system.loop_thread import run_blocking
 from weightcast.tensors.cast import TensorCast
 from weightcast.tensors.file_selection import FilePatterns, Patterns
 from weightcast.tensors.input_files import PathLike
@@ -64,8 +65,20 @@ class Publisher:
     in memory. An iterator's copies are in `spool_directory` (default: the temporary directory).
     Unless `preallocate` is false, the first publish of a large model prepares faster later ones.
 
+    `model` names the model, which the first valid publish creates. Each has its own versions.
+
     For replicas of several hosts, `partition_count` spreads whole tensors evenly over partitions.
     `partition_of` chooses instead: it takes a tensor's published name, and returns an index.
+
+    With `quantization`, "fp8-block" or "int8-channel", each version is a quantized checkpoint of
+    the weights. It needs the model's config.json.
+
+    CUDA tensors are compared with a copy on their device, if it fits there, from the second publish
+    on. `device_copy=False` never keeps one, and True always tries, on any device.
+
+    `trust_hosts` lets a host's report replace the second hash of each delta, which saves a third of
+    the CPU time. It is off because any holder of the fleet token could send that report, and so
+    hide a fault of the first hash. See journal/linear-proof.md.
     """
 
     _group = RankGroup()
@@ -74,6 +87,7 @@ class Publisher:
         self,
         origins: str | Sequence[str] | None = None,
         *,
+        model: str = DEFAULT_MODEL,
         publish_token: str | None = None,
         fleet_token: str | None = None,
         tls: TlsConfig | None = None,
@@ -81,18 +95,28 @@ class Publisher:
         preallocate: bool = True,
         partition_count: int | None = None,
         partition_of: Callable[[str], int] | None = None,
+        quantization: str | None = None,
+        device_copy: bool | None = None,
+        trust_hosts: bool = DEFAULT_TRUST_HOSTS,
     ) -> None:
+        if not isinstance(trust_hosts, bool):
+            raise ConfigurationError(f"{trust_hosts=} is not a boolean")
+        TensorCast.from_arguments(None, None, quantization)  # Refuses an unknown name now.
+        self._quantization = quantization
         partitioning = Partitioning(partition_count, partition_of)
-        config = load_config(origins, publish_token=publish_token, fleet_token=fleet_token, tls=tls)
+        config = load_config(
+            origins, publish_token=publish_token, fleet_token=fleet_token, tls=tls, model=model
+        )
         if spool_directory is not None and not os.path.isdir(spool_directory):
             raise ConfigurationError(f"spool_directory={spool_directory} is not a directory")
         self._config = config
-        self._session = PublishSession(config, self._group)
-        self.metrics = PublisherMetrics(self._session)
         self._snapshots = SnapshotFactory(
             None if spool_directory is None else os.fspath(spool_directory),
             partitioning=partitioning,
+            device_copy=device_copy,
         )
+        self._session = PublishSession(config, self._group, trust_hosts=trust_hosts)
+        self.metrics = PublisherMetrics(self._session, config.model)
         self._snapshots.memory_pool.max_free_versions = 0
         self._publish_lock = threading.Lock()  # Held from the snapshot until the outcome.
         self._call_guard = CallGuard()
@@ -130,6 +154,7 @@ class Publisher:
         weights: Weights,
         metadata: Mapping[str, Any] | None = None,
         *,
+        base: tuple[str, int | str] | None = None,
         allow_schema_change: bool = False,
         timeout_seconds: float | None = None,
         request_id: str | None = None,
@@ -144,9 +169,13 @@ class Publisher:
         `weights` is a path, or a mapping or iterable of name and tensor; it must not change until
         this returns. `extra_files` is a directory whose configuration and tokenizer join the
         version. Of a directory, only a model's files are published; `include` patterns add others,
-        and `exclude` patterns remove files. `dtype` casts the floating-point tensors, except those
-        whose names match a `keep_dtype` pattern. Every error but PublishOutcomeUnknownError means
-        that this call published nothing; a retry with the same `request_id` publishes once.
+        and `exclude` patterns remove files. `dtype` casts the floating-point tensors. Those whose
+        names match a `keep_dtype` pattern are neither cast nor quantized. Every error but
+        PublishOutcomeUnknownError means that this call published nothing; a retry with the same
+        `request_id` publishes once.
+
+        With `base=(MODEL, VERSION)`, the weights are a LoRA adapter of that version: a directory
+        that PEFT has saved, or its state dict with adapter_config.json in `extra_files`.
         """
         request = PublishRequest(
             next(self._call_indexes),
@@ -155,7 +184,8 @@ class Publisher:
             timeout_seconds,
             request_id,
             FilePatterns.from_arguments(include, exclude),
-            TensorCast.from_arguments(dtype, keep_dtype),
+            TensorCast.from_arguments(dtype, keep_dtype, self._quantization),
+            base,
         )
         try:
             return self._call_publish(weights, extra_files, request, self._publish_snapshot)
@@ -168,6 +198,7 @@ class Publisher:
         weights: Weights,
         metadata: Mapping[str, Any] | None = None,
         *,
+        base: tuple[str, int | str] | None = None,
         allow_schema_change: bool = False,
         timeout_seconds: float | None = None,
         request_id: str | None = None,
@@ -190,7 +221,8 @@ class Publisher:
             timeout_seconds,
             request_id,
             FilePatterns.from_arguments(include, exclude),
-            TensorCast.from_arguments(dtype, keep_dtype),
+            TensorCast.from_arguments(dtype, keep_dtype, self._quantization),
+            base,
         )
         future = self._call_publish(weights, extra_files, request, self._start_async_publish)
         self.metrics.record_call(request)
@@ -203,9 +235,9 @@ class Publisher:
 
         Raises VersionLoadError if their engines fail on it, or else OperationTimeoutError. Both
         give the workers' causes. A worker that drains or keeps an old version is not counted.
+        For an adapter, that applies to its base, and the hosts that use it must have `version`.
         """
-        with contextlib.closing(LoopThread()) as loop:
-            loop.run(wait_for_fleet(self._config, version, fraction, timeout_seconds))
+        run_blocking(wait_for_fleet(self._config, version, fraction, timeout_seconds))
 
     def close(self) -> None:
         """Wait for the publish in progress, then free the connections and the copies.
@@ -305,9 +337,13 @@ class Publisher:
     ) -> PublishFuture:
         """Return once the weights are copied, or compared with the base."""
 
+        def copy_weights() -> None:
+            if not snapshot.is_captured:
+                snapshot.copy_all()
+
         def finish_publish() -> None:
             try:
-                published = self._publish_snapshot(request, snapshot, reservation, comparison)
+                published = self._publish_snapshot(request, snapshot, reservation, pipeline)
             except BaseException as error:
                 future.set_exception(error)
             else:
@@ -316,8 +352,8 @@ class Publisher:
                 future.record_thread_end()
 
         with reservation.release_on_error(), self._group.disconnect_on_local_error(request):
-            if (comparison := self._session.plan_comparison(snapshot, request)) is None:
-                self._group.run_on_all(snapshot.copy_all, None, request)
+            if (pipeline := self._session.plan_comparison(snapshot, request)) is None:
+                self._group.run_on_all(copy_weights, None, request)
         self._async_publishes.append(future := PublishFuture(request))
         future.thread = threading.Thread(
             target=finish_publish, name="weightcast-publish", daemon=False
@@ -327,8 +363,8 @@ class Publisher:
         except RuntimeError:  # At the thread limit, or at exit.
             future.thread = None
         try:
-            if comparison is not None:
-                comparison.run(request)
+            if pipeline is not None:
+                pipeline.compare_windows()
         except BaseException:
             future.add_done_callback(lambda _: future.exception())  # The caller gets it now.
             raise
@@ -373,11 +409,11 @@ class Publisher:
         request: PublishRequest,
         snapshot: Snapshot,
         reservation: PublishReservation,
-        comparison: Comparison | None = None,
+        pipeline: Pipeline | None = None,
     ) -> PublishedVersion:
         try:
             with self._group.disconnect_on_local_error(request):
-                entry = self._session.publish(snapshot, request, comparison)
+                entry = self._session.publish(snapshot, request, pipeline)
         except BaseException:
             self.metrics.record_failure()
             raise

@@ -3,12 +3,15 @@
 import time
 import uuid
 from collections.abc import Mapping
-from dataclasses import dataclass
-from datetime import UTC, datetime
+from dataclasses import dataclass, field, replace
 from typing import Any, Self
 
+from weightcast.config import check_model_name
 from weightcast.errors import ConfigurationError, InvalidMetadataError, OperationTimeoutError
+from weightcast.format.model_files import BASE_MODEL_NAME
+from weightcast.format.version_key import VersionReference
 from weightcast.log.entry import LogEntry, normalize_metadata, validate_request_id
+from weightcast.log.registry import check_version_name
 from weightcast.tensors.cast import NO_CAST, TensorCast
 from weightcast.tensors.file_selection import FilePatterns
 
@@ -28,20 +31,35 @@ class PublishedVersion:
     publisher_epoch: int = 0  # It rises whenever a new publisher takes over.
     published_at: str | None = None  # RFC 3339, on the publisher's clock. Old entries have none.
     rollback_version: int | None = None  # The version whose content a rollback has restored.
+    tags: tuple[str, ...] = field(default=(), compare=False)  # Only `find_versions` reads them.
+    base_model: str | None = None  # Both are set for an adapter's version.
+    base_version: int | None = None
+    size_bytes: int | None = None  # Of the files. An earlier release's entry lacks both.
+    delta_bytes: int | None = None  # What the learner uploaded, after encoding.
 
     @classmethod
-    def from_entry(cls, entry: LogEntry) -> Self:
-        published_time = datetime.fromtimestamp(entry.published_unix_seconds, UTC)
-        published_at = published_time.isoformat(timespec="milliseconds").replace("+00:00", "Z")
+    def from_entry(cls, entry: LogEntry, tags: tuple[str, ...] = ()) -> Self:
         return cls(
             entry.version,
             entry.digest,
             entry.request_id,
             entry.metadata,
             entry.publisher_epoch,
-            published_at if entry.published_unix_seconds else None,
+            entry.published_at,
             entry.rollback_version or None,
+            tags,
+            entry.base.model if entry.base else None,
+            entry.base.version if entry.base else None,
+            entry.size_bytes,
+            entry.delta_bytes,
         )
+
+
+def _check_base(base: object) -> None:
+    if not (isinstance(base, tuple | list) and len(base) == 2):
+        raise ConfigurationError(f"{base=!r:.200} is not a pair of a model's name and a version")
+    check_model_name(base[0])
+    check_version_name(base[1])
 
 
 class PublishRequest:
@@ -56,11 +74,18 @@ class PublishRequest:
         request_id: str | None,
         file_patterns: FilePatterns | None = None,
         cast: TensorCast = NO_CAST,
+        base: tuple[str, int | str] | None = None,
     ) -> None:
         if timeout_seconds is not None and not (
             isinstance(timeout_seconds, int | float) and timeout_seconds > 0
         ):
             raise ConfigurationError(f"{timeout_seconds=} is not a positive number")
+        if base is not None:
+            _check_base(base)
+            patterns = file_patterns or FilePatterns()  # The log entry names the base instead.
+            file_patterns = replace(patterns, exclude=(*patterns.exclude, BASE_MODEL_NAME))
+        self.base = base
+        self.resolved_base: VersionReference | None = None  # Only the leader sets it.
         self.call_index = call_index
         self.metadata = metadata
         self.file_patterns = file_patterns
@@ -71,6 +96,7 @@ class PublishRequest:
         self.is_cancelled = False  # The call was interrupted. It counts as timed out.
         self.has_failed_on_all_ranks = False  # They have learned that in the same exchange.
         self._start_time = time.monotonic()
+        self.delta_bytes = 0  # Of all ranks, once they have encoded their chunks.
         self.phase_seconds: dict[str, float] = {}
         self._has_default_timeout = timeout_seconds is None
         self.timeout_seconds = min(timeout_seconds or DEFAULT_TIMEOUT_SECONDS, 1e9)

@@ -1,39 +1,40 @@
 """Appends an entry that names an earlier version's upload, without taking a publisher epoch."""
 
-import asyncio
 import contextlib
+import logging
 from collections.abc import Sequence
 
-from weightcast.archive.client import ArchiveClient
-from weightcast.archive.messages import HoldUpload
-from weightcast.config import ClusterConfig, TlsConfig, load_config
+from weightcast.archive.access import resolve_version
+from weightcast.config import DEFAULT_MODEL, ClusterConfig, TlsConfig, load_config
 from weightcast.errors import (
-    AuthenticationError,
-    ConfigurationError,
-    ConnectionFailedError,
     HeadChangedError,
+    OperationTimeoutError,
     PublisherFencedError,
+    PublishOutcomeUnknownError,
     SchemaChangeError,
     VersionUnavailableError,
+    WeightcastError,
 )
 from weightcast.log.client import LogClient
 from weightcast.log.entry import LogEntry
+from weightcast.log.registry import check_version_name
 from weightcast.publisher.log_writer import check_retry_digest, check_retry_operation
-from weightcast.publisher.object_storage import RETRY_DELAY_SECONDS, ObjectStorage
+from weightcast.publisher.object_storage import ObjectStorage
 from weightcast.publisher.request import PublishedVersion, PublishRequest
-from weightcast.system.loop_thread import LoopThread
-from weightcast.transport.connection import Empty
+from weightcast.publisher.tag_commit import hold_upload, tag_base
+from weightcast.system.loop_thread import run_blocking
 from weightcast.transport.persistent import OriginConnections
 from weightcast.transport.router import Role
 
-MIN_CALL_SECONDS = 1.0  # A last attempt without time for a reply would hide the cause.
+logger = logging.getLogger(__name__)
 
 
 def roll_back_to(
-    version: int,
+    version: int | str,
     *,
     request_id: str | None = None,
     timeout_seconds: float | None = None,
+    model: str = DEFAULT_MODEL,
     origins: str | Sequence[str] | None = None,
     publish_token: str | None = None,
     tls: TlsConfig | None = None,
@@ -42,43 +43,81 @@ def roll_back_to(
 
     After PublishOutcomeUnknownError, retry with the `request_id` that the message names.
     """
-    if type(version) is not int:
-        raise ConfigurationError(f"{version=} is not an integer")
-    config = load_config(origins, publish_token=publish_token, tls=tls)
-    with contextlib.closing(LoopThread()) as loop:
-        entry = loop.run(commit_rollback(config, version, request_id, timeout_seconds))
+    check_version_name(version)
+    config = load_config(origins, publish_token=publish_token, tls=tls, model=model)
+    entry = run_blocking(commit_rollback(config, version, request_id, timeout_seconds))
     return PublishedVersion.from_entry(entry)
 
 
 async def commit_rollback(
-    config: ClusterConfig, version: int, request_id: str | None, timeout_seconds: float | None
+    config: ClusterConfig, version: int | str, request_id: str | None, timeout_seconds: float | None
 ) -> LogEntry:
     request = PublishRequest(0, None, False, timeout_seconds, request_id)
     request.validate_arguments()
     async with OriginConnections(config, Role.PUBLISH) as origins:
         log = LogClient(origins)
-        target = await log.read_entry(version, timeout_seconds=request.read_timeout_seconds)
+        target = await resolve_version(log, version, request.read_timeout_seconds)
         entry = await log.find_request(
             request.request_id, timeout_seconds=request.read_timeout_seconds
         )
-        while entry is None:
-            head = await _prepare_rollback(origins, log, target, request)
-            # A publish, or a new publisher's epoch, came first. Neither error commits anything.
-            with contextlib.suppress(HeadChangedError, PublisherFencedError):
-                entry = await log.append_rollback(
-                    head, target, request.request_id, timeout_seconds=request.remaining_seconds
-                )
+        entry = entry or await _append_rollback(origins, log, target, request)
         check_retry_operation(entry, target.version)
         check_retry_digest(entry, target.digest)
         if archive_url := (await log.read_settings()).archive_url:
             await ObjectStorage(archive_url, origins).archive_entry(entry, request)
+        try:
+            if entry.base is not None:
+                await tag_base(config, entry.base, request.read_timeout_seconds)
+        except VersionUnavailableError as error:  # No retry brings the base back.
+            logger.warning("base not tagged: version=%d error=%r", entry.version, str(error))
+        except WeightcastError as error:  # Any other class would mean that nothing is published.
+            raise PublishOutcomeUnknownError(
+                f"version {entry.version} is published, but the tag of its base is unconfirmed "
+                f"({error}): retry with request_id={entry.request_id}"
+            ) from error
         return entry
+
+
+async def _append_rollback(
+    origins: OriginConnections, log: LogClient, target: LogEntry, request: PublishRequest
+) -> LogEntry:
+    lost_count = 0
+    while True:
+        try:
+            head = await _prepare_rollback(origins, log, target, request)
+            # A publish, or a new publisher's epoch, came first. Neither error commits anything.
+            with contextlib.suppress(HeadChangedError, PublisherFencedError):
+                return await log.append_rollback(
+                    head, target, request.request_id, timeout_seconds=request.remaining_seconds
+                )
+        except OperationTimeoutError as error:
+            if not lost_count:
+                raise
+            cause = f"a publish came first in {lost_count} attempts, so pause the learner ({error})"
+            raise request.create_timeout_error(cause) from error
+        lost_count += 1
 
 
 async def _prepare_rollback(
     origins: OriginConnections, log: LogClient, target: LogEntry, request: PublishRequest
 ) -> LogEntry:
     """Return the head, once the upload of `target` is held for the version after it."""
+    head, lead_count = await _read_compatible_head(log, target, request), 0
+    if target.base is not None:
+        await tag_base(origins.config, target.base, request.remaining_seconds)
+    while True:
+        # An entry that only a minority can accept would stay undecided, and block the log.
+        held_version, previous_version = head.version + 1 + lead_count, head.version
+        await hold_upload(origins, target, held_version, request)
+        if (head := await _read_compatible_head(log, target, request)).version < held_version:
+            return head
+        # A hold covers every lower version too, so the next one stays ahead of a fast learner.
+        lead_count = 2 * (head.version - previous_version)
+
+
+async def _read_compatible_head(
+    log: LogClient, target: LogEntry, request: PublishRequest
+) -> LogEntry:
     head = await log.read_head(timeout_seconds=request.read_timeout_seconds)
     if head is None or head.version < target.version:
         raise VersionUnavailableError(f"the origins no longer have version {target.version}")
@@ -91,38 +130,4 @@ async def _prepare_rollback(
             f"version {target.version} has partition_count={target.partition_count}, but the fleet "
             f"serves version {head.version} with partition_count={head.partition_count}"
         )
-    # An entry that only a minority can accept would stay undecided, and block the log.
-    holder_count = origins.config.majority_count
-    await _hold_upload(ArchiveClient(origins), target, head.version + 1, request, holder_count)
     return head
-
-
-async def _hold_upload(
-    archive: ArchiveClient,
-    target: LogEntry,
-    next_version: int,
-    request: PublishRequest,
-    holder_count: int,
-) -> None:
-    message = HoldUpload(target.update_id, next_version)
-    while True:
-        try:
-            addresses: list[str] = []
-            while len(addresses) < holder_count:
-                timeout_seconds = max(request.read_timeout_seconds, MIN_CALL_SECONDS)
-                _, address = await archive.call_any(
-                    message, Empty, timeout_seconds, holder_addresses=addresses
-                )
-                addresses.append(address)
-            return
-        except VersionUnavailableError as error:
-            raise VersionUnavailableError(
-                f"version {target.version} is no longer archived intact for a majority of the "
-                f"origins ({error})"
-            ) from error
-        except AuthenticationError:
-            raise
-        except ConnectionFailedError as error:
-            if request.remaining_seconds <= RETRY_DELAY_SECONDS:
-                raise request.create_timeout_error(str(error)) from error
-        await asyncio.sleep(RETRY_DELAY_SECONDS)

@@ -1,5 +1,6 @@
 """Refuses a version that lacks or changes the tensors or the model files of the log's head."""
 
+import asyncio
 import contextlib
 import json
 import logging
@@ -100,7 +101,10 @@ class SchemaCheck:
             [file.name for file in self._head.manifest.files],
             head.version,
         )
-        check_schema(
+        if snapshot.schema is self._head.schema or snapshot.schema == self._head.schema:
+            return
+        await asyncio.to_thread(  # It may import transformers, which takes seconds.
+            check_schema,
             snapshot.schema,
             self._head.schema,
             head.version,
@@ -166,8 +170,6 @@ def check_schema(
 
     A new name of a tied tensor is allowed: `state_dict` lists it, but `save_pretrained` omits it.
     """
-    if schema is head_schema or schema == head_schema:
-        return
     if model_format is not None:
         schema, head_schema = model_format.align_schemas(schema, head_schema)
     differences = {

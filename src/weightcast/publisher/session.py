@@ -12,31 +12,33 @@ from weightcast.archive.messages import FullCopyNeed
 from weightcast.archive.pack import ChunkRecord
 from weightcast.archive.reader import ArchiveReader
 from weightcast.broadcast.node import BroadcastNode, NodeKind
-from weightcast.config import ClusterConfig
+from weightcast.catalog.client import create_model
+from weightcast.config import DEFAULT_MODEL, ClusterConfig
 from weightcast.errors import ChecksumMismatchError, PublishOutcomeUnknownError, RankFailedError
 from weightcast.format.chunk_table import UploadDigests
-from weightcast.format.encoding import EncodedChunk
 from weightcast.format.manifest import Manifest
 from weightcast.format.safetensors import Header, Schema
 from weightcast.log.client import LogClient
 from weightcast.log.entry import LogEntry, get_version
+from weightcast.publisher.adapter_base import AdapterBases
 from weightcast.publisher.base_keeper import BaseKeeper
-from weightcast.publisher.comparison import Comparison
+from weightcast.publisher.confirmation import Confirmations
 from weightcast.publisher.earlier_digests import list_earlier_digests, read_binding
-from weightcast.publisher.encoder_pool import EncoderPool
 from weightcast.publisher.link_speed import LinkSpeed
 from weightcast.publisher.log_writer import LogState, LogWriter, check_retry_digest
 from weightcast.publisher.object_storage import ObjectStorage
 from weightcast.publisher.object_upload import ObjectUpload
 from weightcast.publisher.origin_upload import OriginUpload
-from weightcast.publisher.payload_proof import PayloadProof
-from weightcast.publisher.pipeline import UploadPipeline
+from weightcast.publisher.pipeline import MAX_ENCODER_COUNT, Pipeline
+from weightcast.publisher.planning import plan_dense_upload
 from weightcast.publisher.ranks.rank_group import RankGroup
 from weightcast.publisher.request import PublishRequest
-from weightcast.publisher.seeder import Seeder, interleave_partitions
+from weightcast.publisher.seeder import Seeder
 from weightcast.publisher.snapshot import Snapshot
 from weightcast.publisher.upload_buffer import UploadBuffer
 from weightcast.system.loop_thread import LoopThread
+from weightcast.system.threads import ThreadPool
+from weightcast.timeline.messages import LearnerStages
 from weightcast.transport.bulk import enable_tls_proxy
 from weightcast.transport.persistent import OriginConnections
 from weightcast.transport.router import Role
@@ -49,6 +51,7 @@ RANK_CHECK_SECONDS = 0.5  # How soon the ranks notice that one has died with chu
 class _RankChunks(NamedTuple):
     table_parts: list[tuple[int, bytes]]  # Offsets and rows.
     records: dict[int, ChunkRecord]  # By chunk index.
+    encoded_bytes: int
 
 
 class _CommitResult(NamedTuple):
@@ -59,7 +62,7 @@ class _CommitResult(NamedTuple):
 class PublishSession:
     """Owns the connections, the epoch, and the encoders and the base."""
 
-    def __init__(self, config: ClusterConfig, group: RankGroup) -> None:
+    def __init__(self, config: ClusterConfig, group: RankGroup, *, trust_hosts: bool) -> None:
         self.encoded_bytes = 0
         self._group = group
         self._headers_and_schema: tuple[dict[str, Header], Schema] | None = None  # The last ones.
@@ -67,13 +70,14 @@ class PublishSession:
         self._has_settings = False
         self._storage: ObjectStorage | None = None  # If the cluster has an archive URL.
         self._get_progress: Callable[[], float] = float
-        self._encoders = EncoderPool()
-        self._comparison: Comparison | None = None  # Of the publish in progress.
+        # Threads that wait for the network must leave enough for a comparison.
+        self._threads = ThreadPool(2 * MAX_ENCODER_COUNT, "weightcast-encoder")
+        self._pipeline: Pipeline | None = None  # Of the publish in progress.
         self._request: PublishRequest | None = None  # Likewise.
         self._was_limited_by_link = False  # The previous upload.
         self._loop = LoopThread()
         try:
-            self._loop.call(lambda: self._connect(enable_tls_proxy(config)))
+            self._loop.call(lambda: self._connect(enable_tls_proxy(config), trust_hosts))
         except BaseException:
             self._loop.close()
             raise
@@ -89,7 +93,7 @@ class PublishSession:
     def get_uploaded_fraction(self) -> float:
         return self._get_progress()
 
-    def plan_comparison(self, snapshot: Snapshot, request: PublishRequest) -> Comparison | None:
+    def plan_comparison(self, snapshot: Snapshot, request: PublishRequest) -> Pipeline | None:
         """Return None unless every rank can overwrite its base now. Pass it on to `publish`.
 
         It does not ask the log, so the deltas are lost if the base turns out not to be the head.
@@ -97,30 +101,29 @@ class PublishSession:
         plan_locally = partial(self._bases.plan_overwrite, snapshot, self._was_limited_by_link)
         manifests = self._group.run_on_all(plan_locally, Manifest | None, request)
         base_ids = {item.base_update_id if item else None for item in manifests}
-        manifest, base = manifests[0], self._bases.base
-        if len(base_ids) > 1 or manifest is None or base is None:
+        if len(base_ids) > 1 or (manifest := manifests[0]) is None:
             return None
         self._close_upload()
-        snapshot.allocate_files(base)
-        windows = snapshot.list_windows(manifest, base)
-        return Comparison(
-            snapshot,
-            base,
-            manifest,
-            interleave_partitions(manifest, windows) if self._storage else windows,
-            self._encoders,
-            allows_dense_deltas=self._was_limited_by_link and manifest.is_sparse,
-        )
+        pipeline = self._create_pipeline(snapshot, manifest, request)
+        is_link_slow = self._was_limited_by_link
+        pipeline.start_comparison(allows_dense_deltas=is_link_slow and manifest.is_sparse)
+        return pipeline
 
     def publish(
-        self, snapshot: Snapshot, request: PublishRequest, comparison: Comparison | None
+        self, snapshot: Snapshot, request: PublishRequest, pipeline: Pipeline | None
     ) -> LogEntry:
         """Takes ownership of `snapshot`: it becomes the base, or its files are released."""
-        self._comparison, self._request = comparison, request
+        self._pipeline, self._request = pipeline, request
         request.end_phase("snapshot")
         if self._headers_and_schema and self._headers_and_schema[0] == snapshot.headers:
             snapshot.schema = self._headers_and_schema[1]  # Saves building it and comparing it.
         try:
+            if not self._has_settings:  # A wrong base must not create the model.
+                self._group.run_on_leader(
+                    lambda: self._loop.run(self._adapter_bases.resolve_base(snapshot, request)),
+                    type(None),
+                    request,
+                )
             self._read_settings(request)
             with self._log.record_fencing():
                 state = self._group.run_on_leader(
@@ -138,19 +141,17 @@ class PublishSession:
                     return state.existing_entry
                 digests = self._upload_snapshot(snapshot, request, state)
                 entry, full_copy_need = self._commit_snapshot(snapshot, request, state, digests)
-            self._log_phases(entry, request)
+            self._report_phases(entry, request)
             self._headers_and_schema = snapshot.headers, snapshot.schema
             self._bases.adopt_committed_upload(snapshot, request, entry, full_copy_need)
             return entry
         except BaseException:
-            if self._upload and not self._comparison:  # A comparison records its own deltas.
-                self._bases.record_failed_upload(snapshot, self._copy_payloads())
             self._close_upload()
             raise
         finally:
-            if self._comparison is not None:
-                self._comparison.stop()
-            self._comparison, self._request, self._get_progress = None, None, float
+            if self._pipeline is not None:
+                self._pipeline.stop()
+            self._pipeline, self._request, self._get_progress = None, None, float
             snapshot.release()
 
     def cancel_publish(self, request: PublishRequest) -> None:
@@ -179,18 +180,24 @@ class PublishSession:
         self._close_upload()
         self._bases.close()
         self._loop.call(self._origins.close)
+        self._loop.call(self._adapter_bases.close)
         self._loop.call(self._node.close)
         self._loop.close()
-        self._encoders.close()
+        self._threads.shutdown(wait=False)
+        if self._storage is not None:
+            self._storage.reader.close()
 
-    def _connect(self, config: ClusterConfig) -> None:
+    def _connect(self, config: ClusterConfig, trust_hosts: bool) -> None:
         self._origins = OriginConnections(config, Role.PUBLISH)
+        self._adapter_bases = AdapterBases(config)
         self._set_archive(ArchiveReader(self._origins))
         self._node = BroadcastNode(config, NodeKind.PUBLISHER)
-        self._node.set_upload_addresses(config.origins)
+        if config.model == DEFAULT_MODEL:  # Another may not exist yet.
+            self._node.set_upload_addresses(config.origins)
         for origin in self._origins:
             origin.add_connect_callback(lambda connection: self._node.probe_links(connection.peer))
         self._seeder = Seeder(self._origins, self._node, self._group.rank)
+        self._confirmations = Confirmations(self._origins, trust_hosts=trust_hosts)
         self._link_speed = LinkSpeed(self._node.list_sending_sockets)
 
     def _set_archive(self, archive: VersionReader) -> None:
@@ -199,6 +206,16 @@ class PublishSession:
 
     def _read_settings(self, request: PublishRequest) -> None:
         if not self._has_settings:
+            if (config := self._origins.config).model != DEFAULT_MODEL:
+                self._group.run_on_leader(
+                    lambda: self._loop.run(
+                        create_model(
+                            config, request.read_timeout_seconds, request.remaining_seconds
+                        )
+                    ),
+                    type(None),
+                    request,
+                )
             self._group.run_on_all(
                 lambda: self._loop.run(self._open_archive(request)), None, request
             )
@@ -210,10 +227,14 @@ class PublishSession:
         if settings.archive_url:
             self._storage = ObjectStorage(settings.archive_url, self._origins)
             self._set_archive(self._storage.reader)
-            self._node.set_upload_addresses(())
+        self._node.set_upload_addresses(
+            () if settings.archive_url else self._origins.config.origins
+        )
 
     async def _prepare_publish(self, snapshot: Snapshot, request: PublishRequest) -> LogState:
+        await self._adapter_bases.resolve_base(snapshot, request)
         state = await self._log.prepare(request, snapshot)
+        await self._adapter_bases.hold_base(self._origins, request)
         if self._storage and state.existing_entry:
             await self._storage.archive_entry(state.existing_entry, request)
         await self._withdraw_upload()  # Saves `_close_upload` a call on the loop.
@@ -228,10 +249,10 @@ class PublishSession:
 
         def hash_chunks() -> None:
             nonlocal binding
-            if self._comparison is not None:
-                self._comparison.wait_until_complete(request)
+            if self._pipeline is not None:
+                self._pipeline.wait_for_comparison()
             if is_new_base:
-                self._discard_comparison(snapshot, request)
+                self._discard_pipeline(snapshot)
                 self._bases.replace_base(None, request)
                 snapshot.copy_all()
             snapshot.hash_all_chunks()
@@ -253,57 +274,110 @@ class PublishSession:
         self, snapshot: Snapshot, request: PublishRequest, head: LogEntry | None
     ) -> Manifest:
         def plan_locally() -> Manifest:
-            if self._comparison and head and self._bases.has_content_of(head):
-                manifest = self._comparison.manifest
+            if self._pipeline and head and self._bases.has_content_of(head):
+                manifest = self._pipeline.manifest
                 return msgspec.structs.replace(manifest, base_update_id=head.update_id)
-            self._discard_comparison(snapshot, request)
+            self._discard_pipeline(snapshot)
             return self._bases.plan_upload(snapshot, request, head, self._group.size)
 
         may_use_head = partial(self._bases.may_use_head, head, request)
         head = head if all(self._group.run_on_all(may_use_head, bool, request)) else None
         return self._group.run_on_all(plan_locally, Manifest, request)[0]
 
-    def _discard_comparison(self, snapshot: Snapshot, request: PublishRequest) -> None:
+    def _create_pipeline(
+        self, snapshot: Snapshot, manifest: Manifest, request: PublishRequest
+    ) -> Pipeline:
+        base = self._bases.base if manifest.base_update_id else None
+        snapshot.allocate_files(base if manifest.base_extents is None else None)
+        is_interleaved = self._storage is not None
+        return Pipeline(
+            snapshot, manifest, base, request, self._threads, is_interleaved=is_interleaved
+        )
+
+    def _discard_pipeline(self, snapshot: Snapshot) -> None:
         """Its deltas are useless, but it has made an ordinary copy of the weights."""
-        if self._comparison is not None:
-            self._comparison.wait_until_complete(request)
-            self._comparison = None
+        if self._pipeline is not None:
+            self._pipeline.wait_for_comparison()
+            self._pipeline = None
             self._bases.transfer_files_to(snapshot)
 
     def _upload_snapshot(
         self, snapshot: Snapshot, request: PublishRequest, state: LogState
     ) -> UploadDigests:
         """Return the digests once the storage, or a majority of the origins, has the payloads."""
-        snapshot.set_manifest(manifest := self._plan_upload(snapshot, request, state.head))
-        base = self._bases.base if manifest.base_update_id else None
-        borrowed_base = base if manifest.base_extents is None else None
-        self._group.run_on_all(lambda: snapshot.allocate_files(borrowed_base), None, request)
+        manifest = self._plan_upload(snapshot, request, state.head)
+        if digests := self._send_upload(snapshot, manifest, request, state, may_compress=True):
+            return digests
+        logger.warning(
+            "sending chunks raw in a new upload, because the chunk table has a wrong hash: "
+            "update_id=%s",
+            manifest.update_id,
+        )
+        self._close_upload()
+        self._discard_pipeline(snapshot)
+        manifest = self._group.run_on_leader(
+            lambda: plan_dense_upload(manifest.files), Manifest, request
+        )
+        if digests := self._send_upload(snapshot, manifest, request, state, may_compress=False):
+            return digests
+        raise ChecksumMismatchError("nothing was published: the chunk table has changed in memory")
+
+    def _send_upload(
+        self,
+        snapshot: Snapshot,
+        manifest: Manifest,
+        request: PublishRequest,
+        state: LogState,
+        *,
+        may_compress: bool,
+    ) -> UploadDigests | None:
+        """Return None, and abort the upload, if a row of its chunk table is wrong."""
+
+        def create_pipeline() -> None:
+            self._pipeline = self._pipeline or self._create_pipeline(snapshot, manifest, request)
+
+        def confirm_digests() -> UploadDigests | None:
+            return (
+                digests if self._confirmations.confirm_rows(snapshot, digests, pipeline) else None
+            )
+
+        def wait_until_durable() -> bool:
+            return self._loop.run(upload.wait_until_durable(request, RANK_CHECK_SECONDS))
+
+        snapshot.set_manifest(manifest)
+        self._group.run_on_all(create_pipeline, None, request)
+        assert self._pipeline is not None, "create_pipeline has not run"
+        pipeline = self._pipeline
         upload = self._loop.call(lambda: self._begin_upload(snapshot, request, state))
         request.end_phase("plan")
         try:
             chunk_count = max(1, len(snapshot.list_ranges(manifest.chunk_size)))
             self._get_progress = lambda: upload.buffer.sent_count / chunk_count
-            pipeline = UploadPipeline(
-                snapshot, base, self._comparison, upload, self._encoders, request
-            )
-            digests = self._compute_digests(snapshot, pipeline.add_all_chunks, request)
-            self._verify_digests(pipeline.proof, digests, request)
+            send_windows = partial(pipeline.send_windows, upload, may_compress=may_compress)
+            digests = self._compute_digests(snapshot, send_windows, request)
             self._was_limited_by_link = pipeline.was_limited_by_link
             self.encoded_bytes += upload.buffer.encoded_bytes
-
-            def wait_until_durable() -> bool:
-                return self._loop.run(upload.wait_until_durable(request, RANK_CHECK_SECONDS))
-
             if self._storage is None:
                 self._loop.call_soon(upload.set_digests, digests)
+            all_digests = set(
+                self._group.run_on_all(confirm_digests, UploadDigests | None, request)
+            )
+            request.end_phase("confirm")
+            if all_digests != {digests}:
+                self._abort_upload(upload, None)
+                return None
+            if self._storage is None:
                 while not all(self._group.run_on_all(wait_until_durable, bool, request)):
                     pass
                 request.end_phase("origins")
         except BaseException as error:
-            if self._group.rank == 0:  # Only the leader knows that it will not commit.
-                self._loop.call_soon(upload.abort, error)
+            self._abort_upload(upload, error)
             raise
         return digests
+
+    def _abort_upload(self, upload: OriginUpload, cause: BaseException | None) -> None:
+        if self._group.rank == 0:  # Only the leader knows that it will not commit.
+            self._loop.call_soon(upload.abort, cause)
 
     def _commit_snapshot(
         self, snapshot: Snapshot, request: PublishRequest, state: LogState, digests: UploadDigests
@@ -357,9 +431,14 @@ class PublishSession:
             load_chunks()
             snapshot.detach_source()
             request.end_phase("encode")
-            return _RankChunks(snapshot.get_table_rows(), upload.flush_records() if upload else {})
+            rows, records = snapshot.get_table_rows(), upload.flush_records() if upload else {}
+            return _RankChunks(
+                rows, records, self._upload.buffer.encoded_bytes if self._upload else 0
+            )
 
-        for parts, records in self._group.run_on_all(hash_own_chunks, _RankChunks, request):
+        results = self._group.run_on_all(hash_own_chunks, _RankChunks, request)
+        request.delta_bytes = sum(result.encoded_bytes for result in results)
+        for parts, records, _ in results:
             for offset, rows in parts:
                 snapshot.data.table.rows[offset : offset + len(rows)] = rows
             if upload:
@@ -367,20 +446,11 @@ class PublishSession:
         request.end_phase("gather")
         return snapshot.data.table.compute_digests()
 
-    def _verify_digests(
-        self, proof: PayloadProof, digests: UploadDigests, request: PublishRequest
-    ) -> None:
-        """Raise unless `digests` are those of the rows that each rank has proved."""
-
-        def verify_own_rows() -> UploadDigests:
-            proof.verify_table()
-            return digests
-
-        if len(set(self._group.run_on_all(verify_own_rows, UploadDigests, request))) > 1:
-            raise ChecksumMismatchError("nothing was published: the ranks' chunk tables differ")
-
-    def _log_phases(self, entry: LogEntry, request: PublishRequest) -> None:
+    def _report_phases(self, entry: LogEntry, request: PublishRequest) -> None:
         request.end_phase("result")
+        if self._group.rank == 0:
+            stages = LearnerStages(entry.version, request.phase_seconds.copy())
+            self._loop.call_soon(self._send_to_origins, stages)
         fields = request.describe_phases()
         if isinstance(self._upload, ObjectUpload):
             fields += f" {self._upload.describe_requests()}"
@@ -388,6 +458,10 @@ class PublishSession:
         logger.log(
             level, "published: version=%d rank=%d %s", entry.version, self._group.rank, fields
         )
+
+    def _send_to_origins(self, message: msgspec.Struct) -> None:
+        for origin in self._origins:
+            origin.send(message)
 
     def _begin_upload(
         self, snapshot: Snapshot, request: PublishRequest, state: LogState
@@ -421,7 +495,3 @@ class PublishSession:
     def _close_upload(self) -> None:
         if self._upload is not None:
             self._loop.run(self._withdraw_upload(), is_cancellable=False)
-
-    def _copy_payloads(self) -> dict[int, EncodedChunk]:
-        assert self._upload is not None, "the publish has no upload"
-        return self._upload.buffer.payloads.copy()

@@ -6,32 +6,37 @@ bytes. Nothing that the caller does can make them disagree.
 
 import re
 from collections.abc import Sequence
-from functools import cached_property, partial
+from functools import cached_property
+from typing import Any
 
 import msgspec
 import numpy
 
-from weightcast.codec.base_ranges import copy_base_range, copy_bytes
-from weightcast.config import MIB
+from weightcast.codec.base_ranges import copy_bytes
 from weightcast.format.chunk_table import ROW_SIZE, ChunkRow
+from weightcast.format.linear_checksum import LinearChecksum
 from weightcast.format.manifest import MAX_VERSION_SIZE, ChunkRange, Manifest
+from weightcast.format.model_files import ADAPTER_CONFIGURATION_NAME
 from weightcast.format.safetensors import MAX_HEADER_SIZE, Schema, build_schema, get_name_prefix
 from weightcast.format.version_data import VersionData
 from weightcast.publisher.base import Base
 from weightcast.publisher.file_pool import FilePool
 from weightcast.publisher.planning import SPARSE_CHUNK_SIZE, plan_dense_upload
-from weightcast.publisher.window_encoder import MAX_WINDOW_SIZE, ViewLister, WindowJob
-from weightcast.system.heap import allocate_buffer
 from weightcast.system.mapped_file import MappedFile
 from weightcast.system.parallel import MAX_THREAD_COUNT, run_in_parallel
 from weightcast.system.runtime import raise_descriptor_limit
 from weightcast.tensors.input_files import MANY_FILES_COUNT, InputFiles
 from weightcast.tensors.model_format import ModelFormat
-from weightcast.tensors.source import SegmentSlice, Source, SourceFile, list_views, read_segment
+from weightcast.tensors.source import (
+    Source,
+    SourceFile,
+    WordChanges,
+    list_views,
+    read_segment,
+)
 from weightcast.tensors.spool import unmap_pages
+from weightcast.tensors.validation import read_configuration
 
-MIN_WINDOW_SIZE = 4 * MIB  # Each window costs the learner a few acquisitions of the GIL.
-_MIN_WINDOW_COUNT = 48  # So that the threads finish at about the same time.
 _MIN_BLOCKS_PER_THREAD = 4  # A model of a few blocks is copied sooner without waking threads.
 _TEMPLATE_FIELD = re.compile(rb'"chat_template"\s*:\s*["\[{]')
 
@@ -62,7 +67,13 @@ class Snapshot:
         self.headers = source.headers
         self.model_format = ModelFormat.from_files(source.files if source.headers else ())
         self.may_embed_chat_template = _may_embed_chat_template(source.files)
+        self.adapter_configuration: dict[str, Any] = {}
+        for file in source.files if source.headers else ():
+            if file.name == ADAPTER_CONFIGURATION_NAME and file.is_local:
+                self.adapter_configuration = read_configuration(file)
         self.is_spooled = source.is_spooled
+        self.is_captured = source.is_captured
+        self.linear_checksums: dict[ChunkRange, LinearChecksum] = {}  # Of some chunks.
         self.pool = pool
         self._source: Source | None = source
         self._input_files = input_files
@@ -107,42 +118,16 @@ class Snapshot:
 
     def list_ranges(self, max_length: int) -> list[ChunkRange]:
         """Divide the files that this rank uploads."""
-        return [
-            ChunkRange(file_index, offset, min(max_length, file.size - offset))
-            for file_index, file in enumerate(self.local_manifest.files)
-            for offset in range(0, file.size, max_length)
-        ]
+        files = enumerate(self.local_manifest.files)
+        return [x for i, file in files for x in ChunkRange(i, 0, file.size).split_range(max_length)]
 
-    def list_windows(self, manifest: Manifest, base: Base | None) -> list[ChunkRange]:
-        """A window holds whole chunks of the upload `manifest` and of `base`."""
-        base_chunk_size = base.data.manifest.chunk_size if base else 0
-        window_size = max(MIN_WINDOW_SIZE, manifest.chunk_size, base_chunk_size)
-        if manifest.is_sparse and manifest.base_extents is None and not self.is_spooled:
-            max_size = min(MAX_WINDOW_SIZE, self.local_manifest.total_size // _MIN_WINDOW_COUNT)
-            while 2 * window_size <= max_size:
-                window_size *= 2
-        return self.list_ranges(window_size)
+    def list_views(self, byte_range: ChunkRange, staging: memoryview) -> list[memoryview]:
+        """Return the source's bytes where they are, or else at their position in `staging`."""
+        assert self._source is not None, "the source is detached"
+        return list_views(self._source.files[byte_range.file_index], byte_range.offset, staging)
 
-    def create_job(
-        self, window: ChunkRange, manifest: Manifest, base: Base | None, compress: bool
-    ) -> WindowJob:
-        """Copy the window, unless the job must compare it with the borrowed `base` first."""
-        content, source = self.data.get_range(window), self._source
-        create_job = partial(WindowJob, window.offset, content, manifest.chunk_size, compress)
-        list_source_views: ViewLister | None = None
-        if source and base and base.data.files is self.data.files:
-            file = source.files[window.file_index]
-            list_source_views = partial(list_views, SegmentSlice(file, *window[1:]))
-        else:
-            self.copy_range(window)
-        if base is None:
-            return create_job()
-        if manifest.base_extents is not None:
-            moved_base = allocate_buffer(window.length)
-            copy_base_range(manifest, window, base.read_range, moved_base)
-            return create_job(moved_base)
-        base_fields = base.data.manifest.chunk_size, base.get_checksums(window)
-        return create_job(base.data.get_range(window), *base_fields, list_source_views)
+    def read_changes(self, byte_range: ChunkRange) -> WordChanges | None:
+        return self._source.read_changes(byte_range) if self._source else None
 
     def get_table_rows(self) -> list[tuple[int, bytes]]:
         """Return this rank's parts of the chunk table, each with its offset."""
@@ -205,7 +190,9 @@ class Snapshot:
     def convert_to_base(self, digest: str) -> Base:
         """The result owns the files, even if they were borrowed."""
         self._owns_files = False
-        return Base(digest, self.data, self.headers, self.pool, is_spooled=self.is_spooled)
+        base = Base(digest, self.data, self.headers, self.pool, is_spooled=self.is_spooled)
+        base.linear_checksums = self.linear_checksums
+        return base
 
     def release(self) -> None:
         self._input_files.close()

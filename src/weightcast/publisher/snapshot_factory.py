@@ -8,12 +8,13 @@ from typing import Any
 from weightcast.format.manifest import Manifest
 from weightcast.format.model_files import ADAPTER_CONFIGURATION_NAME, ADAPTER_STEM, BASE_MODEL_NAME
 from weightcast.format.safetensors import Header
+from weightcast.publisher.device_copy import DeviceCopy
 from weightcast.publisher.file_pool import FilePool
 from weightcast.publisher.snapshot import Snapshot
 from weightcast.tensors.cast import NO_CAST, TensorCast
 from weightcast.tensors.checkpoint_files import rewrite_checkpoint
 from weightcast.tensors.file_selection import FilePatterns
-from weightcast.tensors.flat_tensor import FlatTensor
+from weightcast.tensors.flat_tensor import FlatTensor, iterate_shapes
 from weightcast.tensors.input_files import InputFiles
 from weightcast.tensors.model_format import ModelFormat
 from weightcast.tensors.partitioning import NO_PARTITIONING, Partitioning
@@ -33,7 +34,9 @@ class SnapshotFactory:
         spool_directory: str | None,
         max_shard_size: int = MAX_SHARD_SIZE,
         partitioning: Partitioning = NO_PARTITIONING,
+        device_copy: bool | None = None,
     ) -> None:
+        self._device_copy = DeviceCopy(device_copy)
         self.partitioning = partitioning
         self.memory_pool = FilePool()
         self._max_shard_size = max_shard_size
@@ -57,18 +60,19 @@ class SnapshotFactory:
                 snapshot = self.allocate_snapshot(source, input_files)
             # Another kind of collection may refill one buffer as it is iterated.
             elif isinstance(weights, Mapping | Sequence | ItemsView):
-                other_files = cast.update_configuration(input_files.open_files(None, extra_files))
+                other_files = input_files.open_files(None, extra_files)
                 model_format = ModelFormat.from_files(other_files)
-                if cast.dtype is None:
+                if not cast.is_enabled:
                     files = self._layout_cache.build_files(weights, model_format)
                 else:  # The cache's segments read the caller's bytes as they are.
                     tensors, aliases = collect_tensors(
                         model_format.convert_tensors(weights), None, model_format.may_tie, cast
                     )
                     files = self.lay_out_tensors(tensors, aliases, model_format)
+                    other_files = cast.update_configuration(other_files, iterate_shapes(tensors))
                 snapshot = self.allocate_snapshot(build_source(files, other_files), input_files)
             else:
-                other_files = cast.update_configuration(input_files.open_files(None, extra_files))
+                other_files = input_files.open_files(None, extra_files)
                 snapshot = self._spool_tensors(weights, other_files, input_files, cast)
             cleanup.pop_all()
         return snapshot
@@ -77,7 +81,7 @@ class SnapshotFactory:
         """Validate saved files. They stay as they are, unless tensors are partitioned or cast."""
         source = Source(files)
         check_model_layout(source)
-        if not self.partitioning.is_enabled and cast.dtype is None:
+        if not self.partitioning.is_enabled and not cast.is_enabled:
             return source
         files = rewrite_checkpoint(source, cast, self.partitioning, self._max_shard_size)
         tensor_files = [file for file in files if file.header is not None]
@@ -92,10 +96,15 @@ class SnapshotFactory:
         return files
 
     def allocate_snapshot(self, source: Source, input_files: InputFiles) -> Snapshot:
+        """`source` has no skipped segment in a local file."""
+        source = self._device_copy.capture(source)
+        if source.is_captured:
+            input_files.verify_unchanged()
+            input_files.close()
         return Snapshot(source, input_files, self.memory_pool)
 
     def close(self) -> None:
-        for resource in (self.memory_pool, self._spool_pool, self._spool):
+        for resource in (self.memory_pool, self._spool_pool, self._spool, self._device_copy):
             resource.close()
 
     def _spool_tensors(
@@ -116,6 +125,7 @@ class SnapshotFactory:
                 cast,
             )
             files = self.lay_out_tensors(tensors, aliases, model_format)
+            extra_files = cast.update_configuration(extra_files, iterate_shapes(tensors))
             source = build_source(files, extra_files, is_spooled=True)
             if reused_layout and (remaining_source := reused_layout.skip_stored_tensors(source)):
                 snapshot = Snapshot(remaining_source, input_files, pool, reused_layout.data.files)

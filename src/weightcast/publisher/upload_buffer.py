@@ -52,15 +52,15 @@ class UploadBuffer:
     def reserve(self, length: int, timeout_seconds: float) -> bool:
         """Wait until the backlog is below its limit, then add `length`. False after a timeout."""
         with self._condition:
-            if has_room := self._condition.wait_for(self._has_room, timeout_seconds):
+            if has_capacity := self._condition.wait_for(self._has_capacity, timeout_seconds):
                 self._backlog_size += length
                 self._wake_waiter()
-            return has_room
+            return has_capacity
 
     def add_chunks(self, indexes: range, results: list[ChunkResult], reserved_length: int) -> None:
         """Replace a reservation with its chunks, whose content must be in place."""
         with self._condition:
-            for index, (row, encoding, payload, *_) in zip(indexes, results, strict=True):
+            for index, (row, encoding, payload) in zip(indexes, results, strict=True):
                 self._data.table.set_row(index, row)
                 if encoding is not Encoding.RAW:
                     self.payloads[index] = EncodedChunk(encoding, payload)
@@ -116,10 +116,10 @@ class UploadBuffer:
                 self.payloads.pop(oldest_index, None)
                 self._kept_bytes -= oldest_length
 
-    def _has_room(self) -> bool:
+    def _has_capacity(self) -> bool:
         limit = min(max(INITIAL_BACKLOG_SIZE, self._sent_bytes // 4), self._max_backlog_size)
         return self._backlog_size < limit and self._unsent_payload_bytes < self._max_backlog_size
 
     def _wake_waiter(self) -> None:
-        if self._has_room():
+        if self._has_capacity():
             self._condition.notify()

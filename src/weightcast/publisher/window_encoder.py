@@ -1,16 +1,20 @@
-"""Hashes, encodes and proves the chunks of one window of a file, on any thread.
+"""Compares, encodes and proves the chunks of one upload, a window at a time, on any thread.
 
-The origins store a payload without decoding it, so each is decoded here first. A delta is applied
-to a base that matches the previous version's checksums, and must give the content's checksum.
-A kernel's check does not count as a proof, so `PayloadProof` repeats it with the archive's decoder.
+The origins store a payload without decoding it, so each is decoded here first. The linear checksum
+of the base, plus that of a kernel's decoded changes, must be that of the caller's bytes. Any other
+payload is applied, and its base and result must match their XXH3. A chunk that fails is sent raw.
+See journal/linear-proof.md.
 """
 
 import contextlib
 import mmap
-from collections.abc import Callable
-from typing import NamedTuple, Self
+import threading
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass
+from functools import cache, partial
+from typing import NamedTuple
 
-import msgspec
+import numpy
 from xxhash import xxh3_128_digest
 
 from weightcast.codec import delta_encoder
@@ -22,179 +26,313 @@ from weightcast.errors import ChecksumMismatchError
 from weightcast.format.chunk_table import ChunkRow
 from weightcast.format.digest import compute_root, hash_chunk
 from weightcast.format.encoding import EncodedChunk, Encoding
-from weightcast.format.manifest import MAX_CHUNK_SIZE
+from weightcast.format.linear_checksum import KERNEL_KEYS, LinearChecksum, compute_linear_checksum
+from weightcast.format.manifest import MAX_CHUNK_SIZE, ChunkRange, Manifest
+from weightcast.kernels.interface import (
+    SCAN_SCRATCH_RATIO,
+    ChunkHashes,
+    ChunkPatch,
+    ChunkScan,
+    Kernels,
+)
 from weightcast.kernels.loader import get_kernels
+from weightcast.publisher.base import Base
+from weightcast.publisher.snapshot import Snapshot
 from weightcast.system.heap import allocate_buffer
+from weightcast.tensors.source import slice_views
 
-MAX_WINDOW_SIZE = 8 * MAX_CHUNK_SIZE
-_SAMPLE_COUNT, _SAMPLE_LENGTH = 64, 8
-
-# Takes an offset in the window and a staging buffer, like `tensors.source.list_views`.
-ViewLister = Callable[[int, memoryview], list[memoryview]]
-
-
-class WindowJob(msgspec.Struct, frozen=True):
-    offset: int  # In the file.
-    content: memoryview  # The window of the snapshot's file.
-    chunk_size: int
-    compress: bool
-    base: memoryview | None = None
-    base_chunk_size: int = 0  # No chunk of the base spans two windows.
-    base_checksums: tuple[bytes, ...] = ()  # Empty if the caller has checked the base.
-    # If set, `content` is also the base, and gets overwritten with these bytes of the caller.
-    list_source_views: ViewLister | None = None
-    defers_full_chunks: bool = False  # A chunk without a delta is only copied.
-    is_probably_dense: bool = False  # Then a sample decides whether to look for deltas.
+_SAMPLE_COUNT, _SAMPLE_LENGTH = 64, 4
 
 
 class ChunkResult(NamedTuple):
     row: ChunkRow
     encoding: Encoding
     payload: bytes  # Empty for a raw chunk.
-    is_rejected: bool  # Its base or its first payload failed a check.
-    proved_row: bytes = b""  # A copy of `row` as it was proved, if it was.
-
-    @classmethod
-    def from_raw_row(cls, row: ChunkRow, *, is_rejected: bool = False) -> Self:
-        return cls(row, Encoding.RAW, b"", is_rejected, row.encode())
-
-    @property
-    def is_deferred(self) -> bool:
-        return not self.row.digest
 
 
-_NO_DELTA = ChunkResult(ChunkRow(b""), Encoding.RAW, b"", False)
-_REJECTED_DELTA = _NO_DELTA._replace(is_rejected=True)
+@dataclass
+class Chunk:
+    """On its way through the encoder. From the comparison on, the snapshot has its content."""
+
+    byte_range: ChunkRange
+    hashes: ChunkHashes | None = None  # Of the caller's bytes, if a kernel has read them.
+    scan: ChunkScan | None = None  # Until its changes are encoded.
+    base_checksum: LinearChecksum | None = None  # Set with `scan`.
+    row: ChunkRow | None = (
+        None  # Of a delta that no kernel has found, without the payload's digest.
+    )
+    encoding: Encoding = Encoding.RAW
+    payload: bytes = b""  # It is proved.
+    payload_digest: bytes = b""  # From before the proof.
 
 
-class _Chunk(NamedTuple):
-    start: int  # In the window.
-    parts: list[memoryview]  # Of the new content.
-    base: memoryview
-    base_checksum: bytes | None  # None if the base has been checked.
-    is_in_place: bool
+class _Buffers(threading.local):
+    """Only their touched pages take memory."""
+
+    def __init__(self) -> None:
+        self.staging = allocate_buffer(MAX_CHUNK_SIZE)
+        self.scratch = memoryview(
+            mmap.mmap(-1, SCAN_SCRATCH_RATIO * MAX_CHUNK_SIZE, mmap.MAP_PRIVATE)
+        )
 
 
 class WindowEncoder:
-    """For one thread at a time. Only the touched pages of its buffers take memory."""
+    """`snapshot` has files. If they are those of `base`, the comparison overwrites it."""
 
-    def __init__(self) -> None:
-        self._staging = allocate_buffer(MAX_CHUNK_SIZE)
-        self._planes = memoryview(mmap.mmap(-1, MAX_WINDOW_SIZE, mmap.MAP_PRIVATE))
+    def __init__(self, snapshot: Snapshot, manifest: Manifest, base: Base | None) -> None:
+        self.proved_rows: dict[ChunkRange, bytes] = {}  # Copies, which the table must still equal.
+        self.rejected_ranges: list[ChunkRange] = []  # Their base or payload has failed a check.
+        # A unit holds whole chunks of the upload and of its base. A window holds whole units.
+        self.unit_size = max(manifest.chunk_size, base.data.manifest.chunk_size if base else 0)
+        self._snapshot = snapshot
+        self._manifest = manifest
+        self._base = base
+        self._base_checksums = (
+            base.linear_checksums if base and manifest.base_extents is None else {}
+        )
+        self._is_in_place = base is not None and base.data.files is snapshot.data.files
+        self._buffers = _Buffers()
 
-    def encode_window(self, job: WindowJob) -> list[ChunkResult]:
-        if job.is_probably_dense and job.list_source_views:
-            parts = job.list_source_views(0, self._staging[: len(job.content)])
-            if not _has_unchanged_sample(parts, job.content):
-                _join_parts(parts, job.content)
-                return [_NO_DELTA for _ in range(0, len(job.content), job.chunk_size)]
-        is_base_corrupt = job.base_chunk_size != job.chunk_size and not _is_base_intact(job)
-        results, batch = [], []
-        for start in range(0, len(job.content), job.chunk_size):
-            if job.base is None:
-                results.append(self._complete_chunk(job, start, _NO_DELTA))
-                continue
-            batch.append(chunk := self._open_chunk(job, job.base, start, is_base_corrupt))
-            is_staged = any(part.obj is self._staging.obj for part in chunk.parts)
-            if is_staged or start + job.chunk_size >= len(job.content):
-                results += self._encode_batch(job, batch)
-                batch = []
+    def compare_window(
+        self, window: ChunkRange, *, may_be_dense: bool, hashes_leaves: bool
+    ) -> list[Chunk]:
+        """The only step that reads the caller's bytes. `may_be_dense` allows dense deltas.
+
+        With `hashes_leaves` it takes longer, but less than another pass over the memory would.
+        """
+        chunks = []
+        for unit in window.split_range(self.unit_size):
+            chunks += (new_chunks := [*map(Chunk, unit.split_range(self._manifest.chunk_size))])
+            if self._base is None or not self._is_in_place:
+                self._snapshot.copy_range(unit)
+            if self._base is not None:
+                self._compare_unit(unit, new_chunks, self._base, may_be_dense, hashes_leaves)
+        return chunks
+
+    def encode_window(self, chunks: list[Chunk], *, compress: bool) -> list[ChunkResult]:
+        """Each step is one call for all chunks, because each call may end in a wait for the GIL."""
+        self.encode_changes(chunks)
+        self._hash_deltas(chunks)
+        results = []
+        for chunk in chunks:
+            row = chunk.row or self._compute_row(chunk)
+            if compress and not chunk.payload:
+                self._compress_chunk(chunk, row.checksum)
+            row = row._replace(payload_digest=chunk.payload_digest or row.digest)
+            self.proved_rows[chunk.byte_range] = row.encode()
+            results.append(ChunkResult(row, chunk.encoding, chunk.payload))
         return results
 
-    def _open_chunk(
-        self, job: WindowJob, base: memoryview, start: int, is_base_corrupt: bool
-    ) -> _Chunk:
-        content, list_views = job.content[start : start + job.chunk_size], job.list_source_views
-        base_checksum = b"" if is_base_corrupt else None
-        if job.base_chunk_size == job.chunk_size:
-            base_checksum = job.base_checksums[start // job.chunk_size]
-        parts = list_views(start, self._staging[: len(content)]) if list_views else [content]
-        return _Chunk(start, parts, base[start:][: len(content)], base_checksum, bool(list_views))
-
-    def _encode_batch(self, job: WindowJob, chunks: list[_Chunk]) -> list[ChunkResult]:
-        """Only the last chunk may have parts in the staging buffer, so it is completed first."""
-        # A kernel's delta is proved later, from the checksums of the base chunks that it covers.
-        results = self._scan_chunks(chunks) if 0 < job.base_chunk_size <= job.chunk_size else {}
-        for chunk in reversed(chunks):
-            try:
-                result = results.get(chunk.start) or self._compare_chunk(chunk, job.compress)
-            except ChecksumMismatchError:
-                result = _REJECTED_DELTA
-            if result.is_deferred and chunk.is_in_place:
-                _join_parts(chunk.parts, chunk.base)
-            results[chunk.start] = self._complete_chunk(job, chunk.start, result)
-        return [results[chunk.start] for chunk in chunks]
-
-    def _complete_chunk(self, job: WindowJob, start: int, result: ChunkResult) -> ChunkResult:
-        if job.defers_full_chunks or not result.is_deferred:
-            return result
-        content = job.content[start : start + job.chunk_size]
-        full_result = _encode_full_chunk(
-            content, self._staging[: len(content)], compress=job.compress
-        )
-        return full_result._replace(is_rejected=True) if result.is_rejected else full_result
-
-    def _scan_chunks(self, chunks: list[_Chunk]) -> dict[int, ChunkResult]:
-        """Return, by their starts, the results of the chunks that a kernel finds to be sparse.
-
-        Each step is one call for all of them, because each call may end in a wait for the GIL.
-        """
-        chunks = [chunk for chunk in chunks if get_kernels(len(chunk.base))]
-        if not chunks or (kernels := get_kernels()) is None:
-            return {}
-        inputs = [
-            (parts, base, self._planes[start:][: len(base)]) for start, parts, base, *_ in chunks
-        ]
-        scans = kernels.scan_chunks(inputs, is_in_place=chunks[0].is_in_place)
-        pairs = [(chunk, scan) for chunk, scan in zip(chunks, scans, strict=True) if scan]
-        results = {chunk.start: _REJECTED_DELTA for chunk, _ in pairs}
-        pairs = [
-            (chunk, scan)
-            for chunk, scan in pairs
-            if chunk.base_checksum in (None, scan.base_checksum)
-        ]
-        lengths = [len(chunk.base) for chunk, _ in pairs]
+    def encode_changes(self, chunks: list[Chunk]) -> None:
+        """Turn the scans into payloads, and prove these without reading any weights."""
+        pairs = [(chunk, chunk.scan) for chunk in chunks if chunk.scan]
+        if not pairs or (kernels := get_kernels()) is None:
+            return
+        lengths = [chunk.byte_range.length for chunk, _ in pairs]
         payloads = delta_encoder.encode_all_changes(
-            [(scan.changes, len(chunk.base)) for chunk, scan in pairs]
+            [(scan.changes, chunk.byte_range.length) for chunk, scan in pairs]
         )
-        deltas = {}
-        for (chunk, scan), payload in zip(pairs, payloads, strict=True):
-            row = ChunkRow(compute_root(scan.leaf_digests), scan.checksum, hash_chunk(payload))
-            deltas[chunk.start] = ChunkResult(row, Encoding.DELTA, payload, False)
+        digests, decoded = list(map(hash_chunk, payloads)), None
         with contextlib.suppress(ChecksumMismatchError):
             decoded = read_planes(list(zip(payloads, lengths, strict=True)))
-            if decoded and kernels.prove_changes(
-                [(changes, scan) for changes, (_, scan) in zip(decoded, pairs, strict=True)]
-            ):
-                results.update(deltas)
-        return results
+        borrows = (scan.borrows for _, scan in pairs)
+        sums = kernels.sum_changes(
+            [*zip(decoded or (), borrows, lengths, strict=False)], KERNEL_KEYS
+        )
+        for index, (chunk, scan) in enumerate(pairs):
+            chunk.scan = None
+            if sums and _adds_up(chunk.base_checksum, sums[index], _get_checksum(scan.hashes)):
+                self._accept_payload(chunk, Encoding.DELTA, payloads[index], digests[index])
+            else:
+                self.rejected_ranges.append(chunk.byte_range)
 
-    def _compare_chunk(self, chunk: _Chunk, may_be_dense: bool) -> ChunkResult:
-        _, parts, base, base_checksum, is_in_place = chunk
-        staging = self._staging[: len(base)]
+    def _compare_unit(
+        self, unit: ChunkRange, chunks: list[Chunk], base: Base, may_be_dense: bool, hashes: bool
+    ) -> None:
+        if self._is_in_place and len(chunks) == 1 and self._apply_device_changes(chunks[0], base):
+            return
+        manifest, staging = self._manifest, self._buffers.staging[: unit.length]
+        content, base_content = self._snapshot.data.get_range(unit), base.read_unit(manifest, unit)
+        parts = self._snapshot.list_views(unit, staging) if self._is_in_place else [content]
+        if not (may_be_dense or _has_unchanged_sample(parts, base_content)):
+            _join_parts(parts, content)
+            return
+        # A base whose tensors have moved was checked as a whole.
+        is_intact = cache(lambda: manifest.base_extents is not None or base.is_intact(unit))
+        if len(chunks) > 1:
+            is_intact()  # Before the first chunk overwrites it.
+        for chunk in chunks:
+            start, length = chunk.byte_range.offset - unit.offset, chunk.byte_range.length
+            arguments = slice_views(parts, start, length), base_content[start:][:length], is_intact
+            try:
+                if self._scan_chunk(chunk, *arguments, hashes):
+                    continue
+                self._find_delta(chunk, *arguments, may_be_dense)
+            except ChecksumMismatchError:
+                self.rejected_ranges.append(chunk.byte_range)
+            if not chunk.payload:
+                _join_parts(arguments[0], content[start:][:length])
+
+    def _scan_chunk(
+        self,
+        chunk: Chunk,
+        parts: list[memoryview],
+        base_content: memoryview,
+        is_base_intact: Callable[[], bool],
+        hashes_leaves: bool,
+    ) -> bool:
+        """Return whether a kernel has found it to be sparse."""
+        if (kernels := get_kernels(len(base_content))) is None:
+            return False
+        chunk.base_checksum = self._get_base_checksum(kernels, chunk, base_content, is_base_intact)
+        if chunk.base_checksum is None:
+            return False
+        chunk.scan = kernels.scan_chunk(
+            parts,
+            base_content,
+            self._buffers.scratch,
+            KERNEL_KEYS,
+            is_in_place=self._is_in_place,
+            hashes_leaves=hashes_leaves,
+        )
+        chunk.hashes = chunk.scan and chunk.scan.hashes
+        if chunk.scan and chunk.scan.is_in_scratch:
+            self.encode_changes([chunk])
+        return chunk.hashes is not None
+
+    def _get_base_checksum(
+        self, kernels: Kernels, chunk: Chunk, content: memoryview, is_intact: Callable[[], bool]
+    ) -> LinearChecksum | None:
+        """Unless that chunk of the base was a kernel's delta, its own bytes give it, if intact."""
+        if checksum := self._base_checksums.get(chunk.byte_range):
+            return checksum
+        scratch = self._buffers.scratch
+        scan = kernels.scan_chunk([content], content, scratch, KERNEL_KEYS, hashes_leaves=False)
+        if scan is None:
+            return None
+        base = self._base if self._manifest.base_extents is None else None
+        is_checked = base is not None and base.has_chunk(chunk.byte_range, scan.hashes.checksum)
+        return _get_checksum(scan.hashes) if is_checked or is_intact() else None
+
+    def _apply_device_changes(self, chunk: Chunk, base: Base) -> bool:
+        """Return False, and leave the base, unless a device has found the changes from it."""
+        byte_range, content = chunk.byte_range, base.data.get_range(chunk.byte_range)
+        kernels = get_kernels(byte_range.length)
+        if kernels is None or (changes := self._snapshot.read_changes(byte_range)) is None:
+            return False
+        is_intact = partial(base.is_intact, byte_range)
+        chunk.base_checksum = self._get_base_checksum(kernels, chunk, content, is_intact)
+        old_words = numpy.frombuffer(content, numpy.uint16).take(changes.indexes, mode="clip")
+        borrows = (old_words + changes.differences < old_words).data
+        planes = delta_encoder.split_changes(changes.indexes, changes.differences)
+        [lanes] = kernels.sum_changes([(planes, borrows, byte_range.length)], KERNEL_KEYS)
+        if not _adds_up(chunk.base_checksum, lanes, changes.checksum):
+            return False
+        patch = ChunkPatch(content, [(planes, 1)], content)
+        [hashes] = kernels.patch_chunks([patch], linear_keys=KERNEL_KEYS)
+        if hashes and _get_checksum(hashes) == changes.checksum:
+            chunk.hashes, chunk.scan = hashes, ChunkScan(planes, borrows, hashes)
+        else:
+            self.rejected_ranges.append(byte_range)
+            self._snapshot.copy_range(byte_range)
+        return True
+
+    def _find_delta(
+        self,
+        chunk: Chunk,
+        parts: list[memoryview],
+        base_content: memoryview,
+        is_base_intact: Callable[[], bool],
+        may_be_dense: bool,
+    ) -> None:
+        """Encode and prove any kind of delta, without a kernel."""
+        _, offset, length = chunk.byte_range
+        staging = self._buffers.staging[offset % self.unit_size :][:length]
         content = parts[0] if len(parts) == 1 else _join_parts(parts, staging)
-        if (payload := find_delta(content, base, may_be_dense=may_be_dense)) is None:
-            return _NO_DELTA
-        if base_checksum is not None and base_checksum != xxh3_128_digest(base):
-            return _REJECTED_DELTA
-        checksum, payload_digest = xxh3_128_digest(content), hash_chunk(payload)
-        output = base if is_in_place else _join_parts([base], staging)
-        decode_payload(EncodedChunk(Encoding.DELTA, payload), output)
-        row = ChunkRow(hash_chunk(output), checksum, payload_digest)
-        result = ChunkResult(row, Encoding.DELTA, payload, False, row.encode())
-        return result if row.matches_checksum(output) else _REJECTED_DELTA
+        if (payload := find_delta(content, base_content, may_be_dense=may_be_dense)) is None:
+            return
+        if not is_base_intact():
+            raise ChecksumMismatchError(f"the base of {chunk.byte_range} is corrupt")
+        output = base_content if self._is_in_place else _join_parts([base_content], staging)
+        self._prove_payload(
+            chunk, Encoding.DELTA, payload, xxh3 := xxh3_128_digest(content), output
+        )
+        chunk.row = ChunkRow(hash_chunk(output), xxh3)
+
+    def _hash_deltas(self, chunks: list[Chunk]) -> None:
+        """Compute the leaf digests that the comparison has omitted, from the snapshot."""
+        pairs = [
+            (c, c.hashes) for c in chunks if c.payload and c.hashes and not c.hashes.leaf_digests
+        ]
+        if pairs and (kernels := get_kernels()):
+            views = (self._snapshot.data.get_range(chunk.byte_range) for chunk, _ in pairs)
+            patches = [ChunkPatch(content, (), content) for content in views]
+            all_hashes = kernels.patch_chunks(patches, linear_keys=KERNEL_KEYS)
+            for (chunk, expected), hashes in zip(pairs, all_hashes, strict=True):
+                if not hashes or hashes.linear_lanes != expected.linear_lanes:
+                    raise create_memory_error(chunk.byte_range)
+                chunk.hashes = hashes
+
+    def _compute_row(self, chunk: Chunk) -> ChunkRow:
+        """Nothing confirms the XXH3 of a raw chunk later, so the library computes that."""
+        content = self._snapshot.data.get_range(chunk.byte_range)
+        if (hashes := chunk.hashes) is None:
+            return ChunkRow.from_content(content)
+        self._snapshot.linear_checksums[chunk.byte_range] = checksum = _get_checksum(hashes)
+        if chunk.payload:
+            return ChunkRow(compute_root(hashes.leaf_digests), hashes.checksum)
+        row = ChunkRow.from_content(content)
+        if compute_linear_checksum(content) != checksum:
+            raise create_memory_error(chunk.byte_range)
+        return row
+
+    def _compress_chunk(self, chunk: Chunk, checksum: bytes) -> None:
+        content = self._snapshot.data.get_range(chunk.byte_range)
+        encoding, payload = encode_content(content, None, compress=True)
+        if encoding is not Encoding.RAW:
+            output = self._buffers.staging[: len(content)]
+            try:
+                self._prove_payload(chunk, encoding, bytes(payload), checksum, output)
+            except ChecksumMismatchError:
+                self.rejected_ranges.append(chunk.byte_range)
+
+    def _prove_payload(
+        self, chunk: Chunk, encoding: Encoding, payload: bytes, checksum: bytes, output: memoryview
+    ) -> None:
+        """Accept it if it turns `output` into content with the XXH3 `checksum`, or else raise."""
+        digest = hash_chunk(payload)
+        decode_payload(EncodedChunk(encoding, payload), output)
+        if xxh3_128_digest(output) != checksum:
+            raise ChecksumMismatchError(f"the payload of {chunk.byte_range} gives other content")
+        self._accept_payload(chunk, encoding, payload, digest)
+
+    def _accept_payload(
+        self, chunk: Chunk, encoding: Encoding, payload: bytes, digest: bytes
+    ) -> None:
+        chunk.encoding, chunk.payload, chunk.payload_digest = encoding, payload, digest
+        if self._base and self._is_in_place and encoding is Encoding.DELTA:
+            self._base.add_uncommitted_delta(chunk.byte_range, payload)
 
 
-def _is_base_intact(job: WindowJob) -> bool:
-    base, size = job.base or memoryview(b""), job.base_chunk_size
-    return all(
-        xxh3_128_digest(base[index * size :][:size]) == checksum
-        for index, checksum in enumerate(job.base_checksums)
+def create_memory_error(byte_range: ChunkRange) -> ChecksumMismatchError:
+    return ChecksumMismatchError(
+        f"nothing was published: {byte_range} has changed in the publisher's memory"
     )
 
 
+def _get_checksum(hashes: ChunkHashes) -> LinearChecksum:
+    return LinearChecksum(*hashes.linear_lanes)
+
+
+def _adds_up(
+    base_checksum: LinearChecksum | None, lanes: Sequence[int] | None, expected: LinearChecksum
+) -> bool:
+    return bool(base_checksum and lanes and base_checksum + LinearChecksum(*lanes) == expected)
+
+
 def _has_unchanged_sample(parts: list[memoryview], base: memoryview) -> bool:
-    stride, position = max(_SAMPLE_LENGTH, len(base) // _SAMPLE_COUNT), 0
+    """The stride is an odd number of words, so that the samples are not all in one column."""
+    stride, position = max(_SAMPLE_LENGTH, len(base) // _SAMPLE_COUNT) & ~3 | 2, 0
     for part in parts:
         for start in range(-position % stride, len(part) - _SAMPLE_LENGTH + 1, stride):
             if part[start:][:_SAMPLE_LENGTH] == base[position + start :][:_SAMPLE_LENGTH]:
@@ -206,21 +344,7 @@ def _has_unchanged_sample(parts: list[memoryview], base: memoryview) -> bool:
 def _join_parts(parts: list[memoryview], output: memoryview) -> memoryview:
     position = 0
     for part in parts:
-        if part.obj is not output.obj:  # Otherwise it was staged at this position.
+        if part.obj is not output.obj:  # Otherwise it is there already.
             copy_bytes(output[position : position + len(part)], part)
         position += len(part)
     return output
-
-
-def _encode_full_chunk(content: memoryview, staging: memoryview, *, compress: bool) -> ChunkResult:
-    row, chunk = ChunkRow.from_content(content), encode_content(content, None, compress=compress)
-    if chunk.encoding is Encoding.RAW:
-        return ChunkResult.from_raw_row(row)
-    payload = bytes(chunk.payload)
-    encoded_row = row._replace(payload_digest=hash_chunk(payload))
-    result = ChunkResult(encoded_row, chunk.encoding, payload, False, encoded_row.encode())
-    with contextlib.suppress(ChecksumMismatchError):
-        decode_payload(EncodedChunk(chunk.encoding, payload), staging)
-        if row.matches_checksum(staging):
-            return result
-    return ChunkResult.from_raw_row(row, is_rejected=True)

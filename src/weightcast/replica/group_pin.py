@@ -14,7 +14,7 @@ from weightcast.versions.pin import Eviction, VersionPin
 
 
 class GroupPin(VersionPin):
-    """The leader's own pin, which also asks every member for one. Its files are partition 0's.
+    """The leader's own pin, which also asks every member for one. Its files are this host's.
 
     It is complete once they all hold theirs. From then on it is bound to those members' links: it
     is revoked for good if one of them closes, and evicted if any host evicts the version.
@@ -33,21 +33,25 @@ class GroupPin(VersionPin):
         super().__init__(agent_directory, version, on_release)
         self.pin_id = secrets.randbits(63)  # Not reused by a later leader; fits an int64 tensor.
         self.has_changed = asyncio.Event()
+        record = leader.versions.read_admission_record()
+        self.host_count = record.partition.count
         self._leader = leader
         self._members: dict[int, MemberLink] = {}  # Set when the pin becomes complete.
         # The lowest of the members.
-        self._phase = PinPhase.LOADED if self.partition.is_whole else PinPhase.WAITING
+        self._phase = PinPhase.LOADED if self.host_count == 1 else PinPhase.WAITING
         self._failure_cause = ""
         self._is_revoked = False
         self._member_eviction: Eviction | None = None
         self._member_eviction_cause: tuple[str, str] | None = None
         # Members are about to receive the current version, but not an older one.
-        self._was_current = version == leader.versions.read_admission_record().current_version
+        self._was_current = version == record.current_version
         self.is_awaiting_admission = False  # The host's lease then covers its version.
+        self.may_admit = False
+        self.is_recorded = False  # Every member's host has had a floor of at least this version.
 
     @property
     def is_complete(self) -> bool:
-        return len(self._members) == self.partition.count - 1 and not self._is_revoked
+        return len(self._members) == self.host_count - 1 and not self._is_revoked
 
     def is_valid(self) -> bool:
         return not self._is_revoked and super().is_valid()
@@ -59,8 +63,13 @@ class GroupPin(VersionPin):
         if not self.is_complete and (cause := self.describe_wait()):
             raise RequestRefusedError(cause, ErrorCode.VERSION_UNAVAILABLE)
 
+    def check_version_order(self) -> None:
+        if not self.is_recorded:
+            raise RequestRefusedError(f"not every host has recorded version={self.version} yet")
+        self._leader.check_version_order(self.version, self._members.values())
+
     def describe_wait(self) -> str:
-        return self._leader.describe_wait(self.version, self.partition.count, self.pin_id)
+        return self._leader.describe_wait(self.version, self.host_count, self.pin_id)
 
     def get_eviction(self) -> Eviction | None:
         evictions = [item for item in (super().get_eviction(), self._member_eviction) if item]
@@ -81,13 +90,16 @@ class GroupPin(VersionPin):
 
         Raises PinRevokedError, or WeightcastError if a member's engine has failed.
         """
-        while True:
-            self.has_changed.clear()
-            self._check_known_state()
-            self._check_engines()
-            if phase is not None and self._phase >= phase:
-                return
-            await self.has_changed.wait()
+        await self._wait_until(lambda: phase is not None and self._phase >= phase)
+
+    async def prepare_admission(self) -> None:
+        """Raise the members' floors to this version. Raises as `wait_for_phase` does.
+
+        Call it once the engine runs the version: no later group can return to an older one.
+        """
+        self.may_admit = True
+        self._leader.send_changed_state()
+        await self._wait_until(lambda: self.is_recorded)
 
     async def call_members(self, payloads: Mapping[int, bytes]) -> dict[int, bytes]:
         """Pass a payload to the engine of each partition index, and return the replies.
@@ -109,9 +121,13 @@ class GroupPin(VersionPin):
             replies[index] = reply
         return replies
 
+    async def check_members(self) -> None:
+        """Require that every member's pin is still valid. Raises as `wait_for_phase` does."""
+        await self.call_members(dict.fromkeys(range(1, self.host_count), b""))
+
     def apply_member_states(self, newest_version: int) -> bool:
         """Called on the event loop. Return whether the pin has changed."""
-        previous = (self._phase, self._failure_cause, self._member_eviction)
+        previous = self._get_observed_state()
         members, phases = self._members or self._leader.members, []
         for index, member in members.items():
             if member.close_cause:
@@ -120,16 +136,31 @@ class GroupPin(VersionPin):
             elif status := member.state.pins.get(self.pin_id):
                 phases.append(status.phase)
                 self._apply_status(index, status)
-        phases += [PinPhase.WAITING] * (self.partition.count - 1 - len(phases))
+        phases += [PinPhase.WAITING] * (self.host_count - 1 - len(phases))
         self._phase = min(phases, default=PinPhase.LOADED)
         if self._phase >= PinPhase.PINNED:
             self._members = dict(members)
+            self.is_recorded |= all(
+                member.state.recorded_version >= self.version for member in members.values()
+            )
         elif not self._failure_cause and self._should_abandon(newest_version):
             self._revoke(ErrorCode.VERSION_EVICTED, self.describe_wait())
-        has_changed = previous != (self._phase, self._failure_cause, self._member_eviction)
+        has_changed = previous != self._get_observed_state()
         if has_changed:
             self.has_changed.set()
         return has_changed
+
+    async def _wait_until(self, predicate: Callable[[], bool]) -> None:
+        while True:
+            self.has_changed.clear()
+            self._check_known_state()
+            self._check_engines()
+            if predicate():
+                return
+            await self.has_changed.wait()
+
+    def _get_observed_state(self) -> tuple[object, ...]:
+        return self._phase, self.is_recorded, self._failure_cause, self._member_eviction
 
     def _apply_status(self, index: int, status: PinStatus) -> None:
         if status.phase is PinPhase.FAILED:
@@ -155,7 +186,7 @@ class GroupPin(VersionPin):
         return (
             not self._was_current
             or exceeds_lag(self.version, newest_version)
-            or len(members) < self.partition.count - 1
+            or len(members) < self.host_count - 1
             or any(
                 member.state.current_version >= self.version
                 and member.lacks_version(self.version, self.pin_id)

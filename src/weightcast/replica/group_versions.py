@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from weightcast.config import ClusterConfig
 from weightcast.errors import ErrorCode, RequestRefusedError
+from weightcast.format.partition import Partition
 from weightcast.replica.group_pin import GroupPin
 from weightcast.replica.leader import Leader
 from weightcast.replica.link import DEFAULT_HOST_TIMEOUT_SECONDS, LeaderState
@@ -16,16 +17,17 @@ from weightcast.system.tasks import call_on_loop, cancel_tasks, start_task
 from weightcast.versions.link import REPORT_INTERVAL_SECONDS, WorkerReport
 from weightcast.versions.local import LocalVersions
 from weightcast.versions.pin import VersionPin
-from weightcast.versions.state import WorkerState, truncate_cause
+from weightcast.versions.state import VersionLoad, WorkerCounters, WorkerState, truncate_cause
 
 
 class GroupVersions(LocalVersions):
     """On a leader, every pin is a `GroupPin`. A member refuses to pin, and follows its leader.
 
-    On a host with whole versions, it equals `LocalVersions`. Create it on the event loop, call
+    On a host outside a replica, it equals `LocalVersions`. Create it on the event loop, call
     `run`, and pass the links that arrive at REPLICA_LINK_PATH to `leader.serve_member`.
 
-    The replica admits by the leader's admission record, so the leader's lease gives it P3 and P5.
+    The replica admits by the leader's admission record, so the leader's lease gives it P5. The
+    members' floors carry P3 from one leader to the next.
     """
 
     _pins_check_revocations = False  # A worker checks each token itself, and keeps its models.
@@ -82,7 +84,8 @@ class GroupVersions(LocalVersions):
         pin = super().pin_version(version, digest)
         try:
             record = self.read_admission_record()
-            if pin.partition.index or not (pin.partition.is_whole or isinstance(pin, GroupPin)):
+            served_partition = Partition(0, pin.host_count if isinstance(pin, GroupPin) else 1)
+            if served_partition != record.partition or not pin.partition.includes(served_partition):
                 message = f"{version=} has partition {pin.partition}: the agent has just changed"
                 raise RequestRefusedError(message, ErrorCode.VERSION_UNAVAILABLE)
             if version != max(record.current_version, self.leader.target_version):
@@ -97,11 +100,7 @@ class GroupVersions(LocalVersions):
     def check_admission(self, version: int) -> int:
         if not self.read_admission_record().partition.is_whole:
             self.check_not_member()
-            if not any(
-                isinstance(pin, GroupPin) and pin.version == version and pin.is_complete
-                for pin in self._pins.copy()
-            ):
-                raise RequestRefusedError(f"not every host of the replica has pinned {version=}")
+            self._get_complete_pin(version).check_version_order()
         return super().check_admission(version)
 
     def report_state(self, state: WorkerState | None = None, lease_version: int = 0) -> None:
@@ -124,12 +123,20 @@ class GroupVersions(LocalVersions):
             address=own_state.address,
             active_count=0,
             capacity=0,
-            step_count=0,
-            completed_count=0,
-            handoff_count=0,
-            abort_counts={},
+            loads=tuple(
+                VersionLoad(load.version, phase=load.phase, is_pinned_only=load.is_pinned_only)
+                for load in state.loads
+            ),
+            counters=WorkerCounters(),
             engine_error="",
         )
+
+    def _get_complete_pin(self, version: int) -> GroupPin:
+        pins = (pin for pin in self._pins.copy() if isinstance(pin, GroupPin))
+        complete_pins = [pin for pin in pins if pin.version == version and pin.is_complete]
+        if not complete_pins:
+            raise RequestRefusedError(f"not every host of the replica has pinned {version=}")
+        return max(complete_pins, key=lambda pin: pin.is_recorded)
 
     def _create_pin(self, version: int) -> VersionPin:
         partition = self.read_admission_record().partition
@@ -148,6 +155,7 @@ class GroupVersions(LocalVersions):
             ),
             silence_timeout_seconds=self._host_timeout_seconds if self._listen_address else 0.0,
             waiting_version=self.leader.waiting_version,
+            floor_version=self.member.requested_floor_version,
             target_version=self.leader.target_version or self.member.leader_state.target_version,
         )
 

@@ -6,9 +6,9 @@ import logging
 import math
 from collections.abc import Collection
 from contextlib import suppress
-from typing import TYPE_CHECKING
+from typing import Protocol
 
-from weightcast.errors import ProtocolError
+from weightcast.errors import ProtocolError, RequestRefusedError
 from weightcast.log.lease_table import exceeds_lag
 from weightcast.replica.link import (
     Call,
@@ -27,13 +27,28 @@ from weightcast.transport.websocket import CONNECTION_ERRORS, LinkChannel
 from weightcast.versions.admission import AdmissionRecord
 from weightcast.versions.local import LocalVersions
 
-if TYPE_CHECKING:
-    from weightcast.replica.group_pin import GroupPin
-
 logger = logging.getLogger(__name__)
 
 # A member is replaced after it has lacked a standby's version, without progress, for this long.
 STANDBY_TAKEOVER_SECONDS = 10.0
+
+
+class _Pin(Protocol):
+    """What the leader uses of a GroupPin."""
+
+    pin_id: int
+    version: int
+    digest: str
+    request_count: int
+    is_copied: bool
+    may_admit: bool
+    is_awaiting_admission: bool
+    has_changed: asyncio.Event
+
+    @property
+    def is_complete(self) -> bool: ...
+
+    def apply_member_states(self, newest_version: int) -> bool: ...
 
 
 class MemberLink:
@@ -102,9 +117,11 @@ class Leader:
         self.reported_state = LeaderState()  # Without the pins.
         self.target_version = 0  # The head when the previous one was complete; 0 once complete.
         self._complete_version = 0
+        self._has_admitted = False
+        self._join_head_version = 0  # The head when the last member joined.
         self._host_timeout_seconds = host_timeout_seconds
         self._loop = asyncio.get_running_loop()
-        self._pins: dict[int, GroupPin] = {}
+        self._pins: dict[int, _Pin] = {}
         self._channels: set[LinkChannel] = set()
 
     @property
@@ -113,11 +130,11 @@ class Leader:
         pins = self._pins.copy().values()
         return min((pin.version for pin in pins if pin.is_awaiting_admission), default=0)
 
-    def add_pin(self, pin: "GroupPin") -> None:
+    def add_pin(self, pin: _Pin) -> None:
         self._pins[pin.pin_id] = pin
         self.send_changed_state()
 
-    def remove_pin(self, pin: "GroupPin") -> None:
+    def remove_pin(self, pin: _Pin) -> None:
         self._pins.pop(pin.pin_id, None)
         call_on_loop(self._loop, pin.has_changed.set)
         self.send_changed_state()
@@ -139,11 +156,36 @@ class Leader:
 
     def create_state(self) -> LeaderState:
         pins = {
-            pin_id: PinRequest(pin.version, pin.digest, pin.request_count, pin.is_copied)
+            pin_id: PinRequest(
+                pin.version, pin.digest, pin.request_count, pin.is_copied, pin.may_admit
+            )
             for pin_id, pin in self._pins.copy().items()
         }
         state = self.reported_state
-        return LeaderState(pins, state.worker, state.lease_version, self.target_version)
+        return LeaderState(
+            pins, state.worker, state.lease_version, self.target_version, self._has_admitted
+        )
+
+    def check_version_order(self, version: int, members: Collection[MemberLink]) -> None:
+        """Raise RequestRefusedError if an earlier group may have admitted a newer version (P3).
+
+        Whatever it admitted was first recorded on each member's host, so a member's floor covers
+        the groups that its host was in. A group of processes that have never served needs the head.
+        """
+        states = [member.state for member in members]
+        floor_versions = [state.floor_version or math.inf for state in states]
+        if not (self._has_admitted or any(state.has_served for state in states)):
+            head_version = self.versions.read_admission_record().head_version
+            floor_versions.append(min(self._join_head_version, head_version))
+        if version < (floor_version := max(floor_versions, default=0)):
+            needed = "a version on every host" if floor_version == math.inf else f"{floor_version=}"
+            raise RequestRefusedError(
+                f"another leader of the replica may have served a version newer than {version=}; "
+                f"it waits for {needed}"
+            )
+        if not self._has_admitted:
+            self._has_admitted = True
+            self.send_changed_state()
 
     def update_pins(self) -> None:
         """Apply the members' states and this host's current version."""
@@ -160,6 +202,7 @@ class Leader:
         index = state.partition.index
         if self.members.get(index) is not member:
             self._accept_member(member, state)
+            self._join_head_version = self.versions.read_admission_record().head_version
             logger.info("member joined: partition=%s", state.partition)
         member.state = state
         self.members[index] = member
@@ -189,7 +232,7 @@ class Leader:
     async def close_links(self) -> None:
         await asyncio.gather(*map(LinkChannel.close, self._channels))
 
-    def _select_target_version(self, record: AdmissionRecord, pins: Collection["GroupPin"]) -> int:
+    def _select_target_version(self, record: AdmissionRecord, pins: Collection[_Pin]) -> int:
         """Hosts that publishes outpace would otherwise each skip other versions."""
         complete_versions = (pin.version for pin in pins if pin.is_complete)
         self._complete_version = max(complete_versions, default=self._complete_version)

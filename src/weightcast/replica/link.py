@@ -33,6 +33,7 @@ class PinRequest(msgspec.Struct, frozen=True, array_like=True):
     digest: str
     request_count: int
     is_copied: bool
+    may_admit: bool  # The leader waits for the host to record the version as its floor.
 
 
 class LeaderState(_Message, frozen=True):
@@ -42,6 +43,7 @@ class LeaderState(_Message, frozen=True):
     worker: WorkerState | None = None
     lease_version: int = 0
     target_version: int = 0
+    has_admitted: bool = False  # With any members.
 
 
 class PinPhase(IntEnum):
@@ -65,6 +67,10 @@ class MemberState(_Message, frozen=True):
     resident_versions: list[int]
     pins: dict[int, PinStatus]  # By pin ID.
     progress_boot_seconds: int = 0  # As in its `AdmissionRecord`, so only a change has a meaning.
+    # No earlier group has admitted a newer version with this host. 0 while that is unknown.
+    floor_version: int = 0
+    has_served: bool = False  # With a leader that has admitted, and no rejection since.
+    recorded_version: int = 0  # The floor that a new link from this host would have.
 
 
 class Rejection(_Message, frozen=True):

@@ -2,7 +2,7 @@
 
 import asyncio
 import logging
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
@@ -44,8 +44,8 @@ class PartitionModel:
     async def load(self) -> None:
         """May be cancelled."""
 
-    def handle_call(self, payload: bytes) -> bytes:
-        """Answer the leader's `GroupPin.call_members`."""
+    def handle_call(self, payload: bytes) -> bytes | Awaitable[bytes]:
+        """Answer the leader's `GroupPin.call_members`. Later calls do not wait for this one."""
         raise ProtocolError("the leader runs an engine that this process does not")
 
     async def close(self) -> None:
@@ -89,6 +89,8 @@ class Member:
         self._on_change = on_change
         self._link: ReplicaLink[LeaderMessage] | None = None
         self._leader_address = ""
+        self._has_served = False
+        self._floor_version = 0
         self._pins: dict[int, _MemberPin] = {}  # By pin ID.
         self._closing_pins: list[_MemberPin] = []
         self._tasks: set[asyncio.Task[None]] = set()
@@ -96,6 +98,13 @@ class Member:
     @property
     def linked_leader_address(self) -> str:
         return "" if self.link_error else self._leader_address
+
+    @property
+    def requested_floor_version(self) -> int:
+        """At least 1 if the leader admits requests, and otherwise 0."""
+        state = self.leader_state
+        versions = (request.version for request in state.pins.values() if request.may_admit)
+        return max(versions, default=int(state.has_admitted))
 
     def send_changed_state(self) -> None:
         if self._link is not None:
@@ -148,12 +157,16 @@ class Member:
 
     def _handle_message(self, message: LeaderMessage) -> None:
         if isinstance(message, Rejection):
+            self._has_served = False
             raise ProtocolError(message.cause)
         if isinstance(message, LeaderState):
+            if self.link_error:  # The link is new.
+                self._floor_version = 0
+            self._has_served |= message.has_admitted
             self.link_error = ""
             self._apply_leader_state(message)
         elif self._link is not None:
-            self._link.send_message(Reply(message.call_id, self._answer_call(message)))
+            self._answer_call(self._link, message)
 
     def _apply_leader_state(self, state: LeaderState) -> None:
         self.leader_state = state
@@ -168,17 +181,34 @@ class Member:
         self.send_changed_state()
         self._on_change()
 
-    def _answer_call(self, call: Call) -> bytes | None:
+    def _answer_call(self, link: ReplicaLink[LeaderMessage], call: Call) -> None:
         if (held := self._pins.get(call.pin_id)) is None:
-            return None
-        reply: bytes | None = b""
-        if call.payload:
+            link.send_message(Reply(call.call_id, None))
+            return
+
+        def send_reply(payload: bytes | None) -> None:
+            is_valid = held.pin.is_valid()  # After the read, as for any pin.
+            link.send_message(Reply(call.call_id, payload if is_valid else None))
+
+        async def wait_for_reply(result: Awaitable[bytes]) -> None:
             try:
-                reply = held.model.handle_call(call.payload) if held.model else None
+                send_reply(await result)
             except Exception as error:
-                self._record_failure(held, error)
-                return None
-        return reply if held.pin.is_valid() else None  # After the read, as for any pin.
+                fail_call(error)
+
+        def fail_call(error: Exception) -> None:
+            self._record_failure(held, error)
+            send_reply(None)
+
+        try:
+            result = call.payload and (held.model.handle_call(call.payload) if held.model else None)
+        except Exception as error:
+            fail_call(error)
+            return
+        if result is None or isinstance(result, bytes):
+            send_reply(result)
+        else:
+            start_task(self._tasks, wait_for_reply(result))
 
     def _update_state(self, membership: Membership) -> MemberState:
         """Take the requested pins that the host can give now, and return the result."""
@@ -187,6 +217,8 @@ class Member:
             for pin_id, request in self.leader_state.pins.items()
         }
         record = self._versions.read_admission_record()
+        if version := record.floor_version:  # It decreases only in a new cluster.
+            self._floor_version = min(self._floor_version or version, version)
         return MemberState(
             membership.replica,
             membership.partition,
@@ -194,6 +226,9 @@ class Member:
             self._versions.list_resident_versions(),
             pins,
             record.progress_boot_seconds,
+            self._floor_version,
+            self._has_served,
+            record.floor_version,
         )
 
     def _update_pin(self, pin_id: int, request: PinRequest, partition: Partition) -> PinStatus:
@@ -209,7 +244,7 @@ class Member:
 
     def _pin_partition(self, request: PinRequest, partition: Partition) -> VersionPin:
         pin = LocalVersions.pin_version(self._versions, request.version, request.digest)
-        if pin.partition != partition:  # The agent was restarted with other options.
+        if not pin.partition.includes(partition):  # The agent was restarted with other options.
             pin.release()
             raise RequestRefusedError(f"the host has partition {pin.partition}, not {partition}")
         pin.request_count = request.request_count

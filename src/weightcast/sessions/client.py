@@ -1,39 +1,22 @@
-"""Sessions as a gateway sees them: records that a majority of origins have stored."""
+"""Sessions as a gateway sees them: bits that a majority of origins have stored."""
 
 import asyncio
-import re
-import secrets
-from collections.abc import Awaitable, Callable
+import itertools
+import math
 
-import msgspec
-from msgspec.structs import replace
-
-from weightcast.errors import (
-    ConfigurationError,
-    ConnectionFailedError,
-    LimitExceededError,
-    WeightcastError,
-)
-from weightcast.fleet.messages import ReadRosterSummary, RosterSummary
+from weightcast.errors import InvalidRequestError, LimitExceededError
 from weightcast.fleet.timing import ORIGIN_REPLY_TIMEOUT_SECONDS
-from weightcast.log.client import LogClient
-from weightcast.sessions.messages import (
-    EVALUATION_ID_PREFIX,
-    ReadSession,
-    ReadSessionClock,
-    SessionClock,
-    SessionRecord,
-    SessionRecords,
-    WriteSession,
-)
-from weightcast.system.pause_retry import repeat_after_pause
+from weightcast.sessions.allocator import SessionAllocator
+from weightcast.sessions.batcher import Batch, OriginReply, SessionBatcher
+from weightcast.sessions.messages import BlockHeader, SessionKind
+from weightcast.sessions.record import SessionRecord, locate_session, verify_session
+from weightcast.sessions.store import MAX_BLOCK_COUNT
 from weightcast.system.runtime import get_boot_seconds
-from weightcast.system.tasks import run_all
-from weightcast.transport.connection import Connection, ReplyT
-from weightcast.transport.persistent import OriginConnections, PersistentConnection
+from weightcast.transport.connection import Connection
+from weightcast.transport.persistent import OriginConnections
 
-SESSION_ID_PATTERN = re.compile(f"({EVALUATION_ID_PREFIX})?[0-9a-f]{{32}}")
-WRITE_ATTEMPT_COUNT = 3
+MIN_RETRY_DELAY_SECONDS = 0.001
+RETRY_DELAY_SHARE = 0.25  # Of the delays so far.
 
 
 class SessionClient:
@@ -44,181 +27,139 @@ class SessionClient:
     ) -> None:
         self._origins = origins
         self._timeout_seconds = timeout_seconds
-        self._cluster_id = ""
+        self._allocator = SessionAllocator()
+        self._batcher = SessionBatcher(origins, timeout_seconds)
 
     async def create_session(
         self,
         version: int,
         digest: str = "",
         *,
-        is_evaluation: bool = False,
+        kind: SessionKind = SessionKind.TRAINING,
         age_seconds: float = 0.0,
+        lifetime_seconds: float | None = None,
     ) -> SessionRecord:
-        """Pin `version` for `max_pin_seconds`. `digest` is stored for the caller, unchecked.
+        """Pin `version`, by default for `max_pin_seconds`. `digest` is stored unchecked.
 
-        `age_seconds` is the time since `version` was selected, which counts toward that limit.
+        `age_seconds` is the time since `version` was selected, which counts toward the lifetime.
         """
-        creation_seconds = get_boot_seconds() - age_seconds
-        cluster_id = await self._read_cluster_id()
-        try:
-            return await self._create_session(version, digest, is_evaluation, creation_seconds)
-        except ConnectionFailedError:
-            if await self._read_cluster_id() == cluster_id:
-                raise
-        return await self._create_session(version, digest, is_evaluation, creation_seconds)
-
-    async def _create_session(
-        self, version: int, digest: str, is_evaluation: bool, creation_seconds: float
-    ) -> SessionRecord:
-        session_id = (EVALUATION_ID_PREFIX if is_evaluation else "") + secrets.token_hex(16)
-        cluster_id = await self._read_cluster_id()
-        record = SessionRecord(session_id, version, digest, get_boot_seconds() - creation_seconds)
-        try:
-            await self._write_record(cluster_id, record)
-        except BaseException:  # No caller will learn the ID, so nothing else would delete it.
-            for origin in self._origins:
-                origin.send(WriteSession(cluster_id, SessionRecord(session_id, 0, "", 0.0)))
-            raise
-        return replace(record, age_seconds=get_boot_seconds() - creation_seconds)
+        start_seconds, batcher = get_boot_seconds() - age_seconds, self._batcher
+        await batcher.read_cluster_id()
+        for attempt_number in itertools.count(1):  # A write may report a new max_pin_seconds.
+            granted_seconds = min(lifetime_seconds or math.inf, batcher.max_pin_seconds)
+            record = self._allocator.allocate_session(
+                kind, version, digest, start_seconds, granted_seconds
+            )
+            is_returned = False
+            try:
+                await self.write_record(record, is_deleted=False)
+                max_pin_seconds = batcher.max_pin_seconds
+                if lifetime_seconds and lifetime_seconds > max_pin_seconds:
+                    raise InvalidRequestError(f"{lifetime_seconds=} exceeds {max_pin_seconds=}")
+                is_current = granted_seconds == (lifetime_seconds or max_pin_seconds)
+                if is_returned := is_current or attempt_number > 1:
+                    break
+            finally:
+                if not is_returned:  # No caller will learn the ID, so none would delete it.
+                    batcher.get_open_batch().add_write(record, is_deleted=True)
+        return record
 
     async def get_session(self, session_id: str) -> SessionRecord | None:
         """Return None for an unknown, deleted or expired session. Every later call then does."""
-        records = await self._read_records(session_id)
-        tombstones = [record for record in records if record.version == 0]
-        if not tombstones:
-            return max(records, key=lambda record: record.age_seconds, default=None)
-        if len(tombstones) < self._origins.config.majority_count:  # A later read could miss them.
-            await self._write_record(await self._read_cluster_id(), tombstones[0])
+        record, deletion_count = await self._read_record(session_id)
+        if record is None or (not deletion_count and record.remaining_seconds > 0):
+            return record
+        if (
+            deletion_count < self._origins.config.majority_count
+        ):  # A later read could miss the session's end.
+            await self.write_record(record, is_deleted=True)
         return None
 
     async def delete_session(self, session_id: str) -> bool:
         """Return whether the session was open. An earlier deletion that failed is completed."""
-        if not (records := await self._read_records(session_id)):
+        record, deletion_count = await self._read_record(session_id)
+        if record is None:
             return False
-        tombstone = SessionRecord(session_id, 0, "", min(item.age_seconds for item in records))
-        await self._write_record(await self._read_cluster_id(), tombstone)
-        return all(record.version for record in records)
+        was_open = not deletion_count and record.remaining_seconds > 0
+        await self.write_record(record, is_deleted=True)
+        return was_open
 
-    async def _read_cluster_id(self) -> str:
-        """Return the majority's. The log also checks the length of the origin list."""
-        if not self._cluster_id:
-            log = LogClient(self._origins)
-            try:
-                settings = await repeat_after_pause(
-                    lambda: log.read_settings(timeout_seconds=self._timeout_seconds),
-                    self._timeout_seconds,
-                )
-            except WeightcastError as error:
-                raise ConnectionFailedError(
-                    f"sessions need {self._origins.config.majority_count} origins: {error}"
-                ) from error
-            self._cluster_id = settings.cluster_id
-        return self._cluster_id
+    async def write_record(self, record: SessionRecord, *, is_deleted: bool) -> None:
+        """Return once a majority has saved the session's bit, and has held it at one instant.
 
-    async def _read_records(self, session_id: str) -> list[SessionRecord]:
-        if not SESSION_ID_PATTERN.fullmatch(session_id):
-            return []
-        message = ReadSession(await self._read_cluster_id(), session_id)
-        # A restarted origin may lack the record, so "unknown" needs every origin that answers.
-        records, _ = await self._call_majority(
-            lambda connection: self._call_origin(connection, message, SessionRecords), bool
-        )
-        return records
-
-    async def _write_record(self, cluster_id: str, record: SessionRecord) -> None:
-        """Return once a majority has held `record` at one instant.
-
-        Otherwise one origin could lose its copy and catch up before another stores it. A second
-        reply on the same connection proves that an origin has not restarted since the first.
+        Otherwise one origin could lose its copy and catch up before another stores it. So a later
+        batch confirms the write: a reply on the same connection proves that there was no restart.
         """
-        creation_seconds = get_boot_seconds() - record.age_seconds
-
-        async def write_record(connection: Connection) -> SessionRecords:
-            aged_record = replace(record, age_seconds=get_boot_seconds() - creation_seconds)
-            clock = None
-            if record.version:
-                clock = await self._call_origin(connection, ReadSessionClock(), SessionClock)
-            message = WriteSession(cluster_id, aged_record, clock)
-            return await self._call_origin(connection, message, SessionRecords)
-
-        for attempt_number in range(1, WRITE_ATTEMPT_COUNT + 1):
-            _, connections = await self._call_majority(write_record, lambda _: True)
-            try:
-                await run_all(map(self._confirm_connection, connections))
+        block_id = record.header.block_id
+        writes: list[Batch] = []
+        batches: list[Batch] = []
+        while True:
+            batch = self._batcher.get_open_batch()
+            if len(batches) != 1:  # The second batch usually confirms the first.
+                batch.add_write(record, is_deleted)
+                writes.append(batch)
+            batches.append(batch)
+            await batch.wait_for_majority()
+            acknowledgements = {
+                connection: reply
+                for write in reversed(writes)
+                for connection, reply in write.replies.items()
+                if block_id not in reply.body.refused_block_ids
+            }
+            if len(acknowledgements) < self._origins.config.majority_count:
+                raise LimitExceededError(f"the origins hold {MAX_BLOCK_COUNT} blocks of sessions")
+            if any(self._is_confirmed(acknowledgements, item) for item in batches[1:]):
                 return
-            except WeightcastError:
-                if attempt_number == WRITE_ATTEMPT_COUNT:
-                    raise
+            await self._wait_for_retry(len(batches), batch)
 
-    async def _confirm_connection(self, connection: Connection) -> None:
-        await connection.call(
-            ReadRosterSummary(), RosterSummary, timeout_seconds=self._timeout_seconds
+    async def close(self) -> None:
+        await self._batcher.close()
+
+    def _is_confirmed(self, acknowledgements: dict[Connection, OriginReply], batch: Batch) -> bool:
+        confirmation_count = sum(
+            earlier.next_batch_number <= batch.number
+            and earlier.body.sequence <= reply.body.saved_sequence
+            for connection, reply in batch.replies.items()
+            if (earlier := acknowledgements.get(connection))
         )
+        return confirmation_count >= self._origins.config.majority_count
 
-    async def _call_origin(
-        self, connection: Connection, message: msgspec.Struct, reply_type: type[ReplyT]
-    ) -> ReplyT:
-        """Also refuse a reply that waited while this process was paused: its times are stale."""
-        start_seconds, timeout_seconds = get_boot_seconds(), self._timeout_seconds
-        reply = await connection.call(message, reply_type, timeout_seconds=timeout_seconds)
-        if get_boot_seconds() - start_seconds > timeout_seconds:
-            raise ConnectionFailedError(f"an origin's reply was read after {timeout_seconds=}")
-        return reply
+    async def _read_record(self, session_id: str) -> tuple[SessionRecord | None, int]:
+        """Return the session with its greatest age, and how many origins have its deletion."""
+        if (location := locate_session(session_id)) is None:
+            return None, 0
+        reads: list[tuple[Batch, int]] = []
+        while True:
+            batch = self._batcher.get_open_batch()
+            reads.append((batch, len(batch.reads)))
+            batch.reads.append(location)
+            await batch.wait_for_majority()
+            for read, position in reads:
+                answers = [
+                    (sessions[position], reply.receive_seconds - reply.body.boot_seconds)
+                    for reply in read.replies.values()
+                    if (sessions := reply.body.sessions) is not None
+                ]
+                if len(answers) >= self._origins.config.majority_count:
+                    return self._merge_answers(session_id, answers)
+            await self._wait_for_retry(len(reads), batch)
 
-    async def _call_majority(
-        self,
-        send_request: Callable[[Connection], Awaitable[SessionRecords]],
-        is_conclusive: Callable[[list[SessionRecord]], bool],
-    ) -> tuple[list[SessionRecord], list[Connection]]:
-        return await repeat_after_pause(
-            lambda: self._collect_replies(send_request, is_conclusive), self._timeout_seconds
-        )
+    def _merge_answers(
+        self, session_id: str, answers: list[tuple[tuple[BlockHeader, bool] | None, float]]
+    ) -> tuple[SessionRecord | None, int]:
+        """Each answer has the offset from its origin's clock to this process's."""
+        copies = [(*session, offset_seconds) for session, offset_seconds in answers if session]
+        if not copies:
+            return None, 0
+        header, _, offset_seconds = min(copies, key=lambda copy: copy[0].start_seconds + copy[2])
+        record = verify_session(session_id, header.shift_clock(offset_seconds))
+        return record, sum(is_deleted for _, is_deleted, _ in copies)
 
-    async def _collect_replies(
-        self,
-        send_request: Callable[[Connection], Awaitable[SessionRecords]],
-        is_conclusive: Callable[[list[SessionRecord]], bool],
-    ) -> tuple[list[SessionRecord], list[Connection]]:
-        """Collect replies until a majority's are conclusive, or no connected origin is left.
-
-        Also returns the connections on which they arrived.
-        """
-
-        timeout_seconds = self._timeout_seconds
-
-        async def call_origin(origin: PersistentConnection) -> tuple[SessionRecords, Connection]:
-            connection = await origin.wait_connected(timeout_seconds)
-            return await send_request(connection), connection
-
-        majority_count = self._origins.config.majority_count
-        pending = {asyncio.create_task(call_origin(origin)): origin for origin in self._origins}
-        records: list[SessionRecord] = []
-        failures: list[WeightcastError] = []
-        connections: list[Connection] = []
-        try:
-            while pending:
-                done, _ = await asyncio.wait(pending, return_when=asyncio.FIRST_COMPLETED)
-                for task in done:
-                    del pending[task]
-                    try:
-                        reply, connection = task.result()
-                        records += reply.records
-                        connections.append(connection)
-                    except WeightcastError as error:
-                        failures.append(error)
-                if len(connections) >= majority_count and (
-                    is_conclusive(records) or not any(o.connection for o in pending.values())
-                ):
-                    return records, connections
-        finally:
-            for task in pending:
-                task.cancel()
-        for failure in failures:
-            if isinstance(failure, LimitExceededError):
-                raise failure
-            if isinstance(failure, ConfigurationError):
-                self._cluster_id = ""  # The cluster may have been recreated.
-        raise ConnectionFailedError(
-            f"sessions need {majority_count} origins, but {len(connections)} answered: "
-            + "; ".join(map(str, failures))
-        )
+    async def _wait_for_retry(self, attempt_count: int, last_batch: Batch) -> None:
+        """Raise once the delays add up to the timeout. A pause of this process does not count."""
+        delay_seconds = MIN_RETRY_DELAY_SECONDS * (1 + RETRY_DELAY_SHARE) ** attempt_count
+        if delay_seconds > RETRY_DELAY_SHARE * self._timeout_seconds:
+            problems = {reply.body.problem for reply in last_batch.replies.values()} - {""}
+            cause = "; ".join(sorted(problems)) or "their disks have not saved a write"
+            raise self._batcher.create_error(f"after {self._timeout_seconds:g} s, {cause}")
+        await asyncio.sleep(delay_seconds)

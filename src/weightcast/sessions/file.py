@@ -4,23 +4,26 @@ import logging
 import sqlite3
 import time
 from collections import deque
+from collections.abc import Iterator
 from pathlib import Path
 
 import msgspec
 from blake3 import blake3
-from msgspec.structs import replace
 
 from weightcast.errors import ChecksumMismatchError, InsufficientSpaceError
 from weightcast.log.database import open_database
-from weightcast.sessions.messages import SessionRecord
+from weightcast.sessions.messages import BlockHeader, SessionBlock, SessionKind
+from weightcast.sessions.store import SessionStore
 from weightcast.system.runtime import get_boot_seconds, read_boot_id
 
 logger = logging.getLogger(__name__)
 
-SESSION_FORMAT_VERSION = 1
+SESSION_FORMAT_VERSION = 2
 SESSION_FILE_NAME = "sessions.sqlite3"
 _FILE_SUFFIXES = ("-wal", "-shm", "-journal", "")  # Of the files that SQLite creates.
 _CORRUPTION_CODES = (sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB)
+_MAX_ROW_BLOCK_COUNT = 4096
+_FORMAT_1_KINDS = {"eval": SessionKind.EVALUATION, "pin": SessionKind.ARCHIVE_PIN}  # By ID prefix.
 _SCHEMA = """
 CREATE TABLE batches (sequence INTEGER PRIMARY KEY, body BLOB NOT NULL, checksum BLOB NOT NULL);
 """
@@ -32,60 +35,87 @@ class _Batch(msgspec.Struct, frozen=True):
     boot_id: str
     boot_seconds: float
     unix_seconds: float
-    records: list[SessionRecord]
+    blocks: list[SessionBlock] = []
+    # Only in format 1: a session's ID, version (0 once deleted), digest and age.
+    records: list[tuple[str, int, str, float]] = []
+
+    def convert_records(self, lifetime_seconds: float) -> Iterator[SessionBlock]:
+        for session_id, version, digest, age_seconds in self.records:
+            kind = _FORMAT_1_KINDS.get(session_id.partition("-")[0], SessionKind.TRAINING)
+            times = self.boot_seconds - age_seconds, lifetime_seconds
+            header = BlockHeader(session_id, b"", kind, version, digest, *times)
+            yield SessionBlock(header, b"\1", b"" if version else b"\1")
+
+
+def remove_session_file(directory: Path) -> None:
+    for suffix in _FILE_SUFFIXES:
+        (directory / f"{SESSION_FILE_NAME}{suffix}").unlink(missing_ok=True)
 
 
 class SessionFile:
-    """Damaged data is dropped: the other origins have a copy. One thread at a time may use it."""
+    """A store's change log. Damaged data is dropped: the other origins have a copy.
+
+    The first write creates it. One thread at a time may use it.
+    """
 
     def __init__(self, directory: Path) -> None:
         self._path = directory / SESSION_FILE_NAME
-        self.has_lost_records = False  # The caller resets it once it has appended them again.
+        self.needs_rewrite = False  # The next write must have every block.
         self._boot_id = read_boot_id()
         self._database: sqlite3.Connection | None = None
-        self._write_times: deque[tuple[float, int]] = deque()  # Boot seconds and batch sequence.
+        self._rows: deque[tuple[int, int]] = deque()  # The store's next sequence, and a row ID.
 
-    def read_records(self) -> list[SessionRecord]:
-        """Return every stored record with its present age. Call this before the first append."""
-        records, now_seconds = [], get_boot_seconds()
+    def load_blocks(self, store: SessionStore, max_pin_seconds: float | None) -> None:
+        """Call this before the first write.
+
+        `max_pin_seconds` is the lifetime of a session in format 1. An origin that has lost its log
+        has none, and copies those sessions from its peers.
+        """
+        if not self._path.exists():
+            return
+        row_id = 0
         try:
             rows = self._open_database().execute("SELECT sequence, body, checksum FROM batches")
-            for sequence, body, checksum in rows:
-                age_seconds = 0.0
+            for row_id, body, checksum in rows:  # noqa: B007
                 if isinstance(body, bytes) and blake3(body).digest() == checksum:
                     batch = msgspec.msgpack.decode(body, type=_Batch)
-                    age_seconds = self._compute_batch_age(batch)
-                    records += [
-                        replace(record, age_seconds=record.age_seconds + age_seconds)
-                        for record in batch.records
-                    ]
-                self._write_times.append((now_seconds - age_seconds, sequence))
+                    offset_seconds = self._compute_clock_offset(batch)
+                    old_blocks = batch.convert_records(max_pin_seconds) if max_pin_seconds else ()
+                    for block in (*batch.blocks, *old_blocks):
+                        store.merge_block(block, offset_seconds)
+                    self.needs_rewrite |= bool(batch.records)
         except (sqlite3.Error, UnicodeDecodeError, ChecksumMismatchError) as error:
             logger.error("cannot read sessions: path=%s error=%r", self._path, str(error))
             self.close()
             if getattr(error, "sqlite_errorcode", None) != sqlite3.SQLITE_FULL:
                 self._remove_database()
-        return records
+        else:
+            self._rows.append((store.next_sequence, row_id))
 
-    def append_records(
-        self, records: list[SessionRecord], max_age_seconds: float, boot_seconds: float
-    ) -> None:
-        """Store records that had their ages at `boot_seconds`, and return after fsync.
+    def write_blocks(self, blocks: list[SessionBlock], sequences: range) -> None:
+        """Append the unsaved changes of a store that has `sequences`, and return after fsync.
 
-        Also deletes the batches older than `max_age_seconds`. Raises ChecksumMismatchError after
-        it has removed a corrupt database.
+        Also deletes the rows before them. Raises ChecksumMismatchError after it has removed a
+        corrupt database.
         """
-        expired_sequence = 0
-        while self._write_times and boot_seconds - self._write_times[0][0] > max_age_seconds:
-            _, expired_sequence = self._write_times.popleft()
-        unix_seconds = time.time() - (get_boot_seconds() - boot_seconds)
-        body = msgspec.msgpack.encode(_Batch(self._boot_id, boot_seconds, unix_seconds, records))
+        obsolete_row_id = 0
+        while self._rows and self._rows[0][0] <= sequences.start:
+            _, obsolete_row_id = self._rows.popleft()
+        times, row_id = (get_boot_seconds(), time.time()), 0
         try:
             with self._open_database() as database:
-                cursor = database.execute(
-                    "INSERT INTO batches VALUES (NULL, ?, ?)", (body, blake3(body).digest())
-                )
-                database.execute("DELETE FROM batches WHERE sequence <= ?", (expired_sequence,))
+                if self.needs_rewrite:
+                    database.execute("DELETE FROM batches")
+                    self._rows.clear()
+                    obsolete_row_id = 0
+                for start in range(0, len(blocks) or 1, _MAX_ROW_BLOCK_COUNT):
+                    row_blocks = blocks[start : start + _MAX_ROW_BLOCK_COUNT]
+                    body = msgspec.msgpack.encode(_Batch(self._boot_id, *times, row_blocks))
+                    cursor = database.execute(
+                        "INSERT INTO batches VALUES (NULL, ?, ?)", (body, blake3(body).digest())
+                    )
+                    row_id = cursor.lastrowid or 0
+                database.execute("DELETE FROM batches WHERE sequence <= ?", (obsolete_row_id,))
         except (sqlite3.Error, ChecksumMismatchError) as error:
             message = f"cannot write {self._path}: {error}"
             primary_code = getattr(error, "sqlite_errorcode", 0) & 0xFF
@@ -94,7 +124,8 @@ class SessionFile:
             logger.error("replacing corrupt sessions: path=%s error=%r", self._path, str(error))
             self._remove_database()
             raise ChecksumMismatchError(message) from error
-        self._write_times.append((boot_seconds, cursor.lastrowid or 0))
+        self._rows.append((sequences.stop, row_id))
+        self.needs_rewrite = False
 
     def close(self) -> None:
         if self._database is not None:
@@ -108,12 +139,13 @@ class SessionFile:
 
     def _remove_database(self) -> None:
         self.close()
-        self._write_times.clear()
-        self.has_lost_records = True
-        for suffix in _FILE_SUFFIXES:
-            self._path.with_name(SESSION_FILE_NAME + suffix).unlink(missing_ok=True)
+        self._rows.clear()
+        self.needs_rewrite = True
+        remove_session_file(self._path.parent)
 
-    def _compute_batch_age(self, batch: _Batch) -> float:
+    def _compute_clock_offset(self, batch: _Batch) -> float:
+        """Return this boot's clock minus that of `batch`."""
+        elapsed_seconds = get_boot_seconds() - batch.boot_seconds
         if batch.boot_id == self._boot_id:
-            return max(get_boot_seconds() - batch.boot_seconds, 0)
-        return max(time.time() - batch.unix_seconds, 0)
+            return min(elapsed_seconds, 0)
+        return elapsed_seconds - max(time.time() - batch.unix_seconds, 0)

@@ -1,21 +1,56 @@
-"""Messages about sessions."""
+"""Messages about sessions. See journal/sessions.md.
+
+One gateway process puts its sessions with the same version and a similar deadline into a block.
+The origins store a block's header once, and two bits for each of its sessions.
+"""
+
+import sys
+from enum import IntEnum
+from typing import Annotated
 
 import msgspec
 
 from weightcast.fleet.messages import ChangeCursor
 
-EVALUATION_ID_PREFIX = "eval-"  # Of a session that was created with `weight_version`.
+BLOCK_SESSION_COUNT = 1024
+MAX_BATCH_ITEM_COUNT = 2048
+
+_Text = Annotated[str, msgspec.Meta(max_length=128)]
+_Seconds = Annotated[float, msgspec.Meta(ge=-sys.float_info.max, le=sys.float_info.max)]
+_Index = Annotated[int, msgspec.Meta(ge=0, lt=BLOCK_SESSION_COUNT)]
+_Bitmap = Annotated[bytes, msgspec.Meta(max_length=BLOCK_SESSION_COUNT // 8)]  # Little-endian.
+_BATCH_LENGTH = msgspec.Meta(max_length=MAX_BATCH_ITEM_COUNT)
 
 
-class SessionRecord(msgspec.Struct, frozen=True, array_like=True):
-    session_id: str
-    version: int  # 0 marks a deleted or expired session, and wins over any other record.
-    digest: str
-    age_seconds: float  # When it was sent: machines share no clock.
+class SessionKind(IntEnum):
+    TRAINING = 0
+    EVALUATION = 1  # Created with `weight_version`.
+    ARCHIVE_PIN = 2  # A gateway's own. It keeps its version in the archive, and on no host.
+
+
+class BlockHeader(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    block_id: _Text
+    key: Annotated[bytes, msgspec.Meta(max_length=64)]  # Signs its IDs. Empty in file format 1.
+    kind: SessionKind
+    version: Annotated[int, msgspec.Meta(ge=0)]
+    digest: _Text
+    start_seconds: _Seconds  # On the boot clock of the process that holds or sends the header.
+    lifetime_seconds: _Seconds  # After `start_seconds`. None of its sessions lasts longer.
+
+    def shift_clock(self, offset_seconds: float) -> "BlockHeader":
+        return msgspec.structs.replace(self, start_seconds=self.start_seconds + offset_seconds)
+
+
+class SessionBlock(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """Copies merge by the union of their bits. A session is open if only `created` has its bit."""
+
+    header: BlockHeader
+    created: _Bitmap
+    deleted: _Bitmap
 
 
 class ReadSessionClock(msgspec.Struct, frozen=True):
-    """Precedes the creation of a session, on the same connection. It also dates resume tokens."""
+    """Precedes the first write on a connection. It also dates resume tokens."""
 
 
 class SessionClock(msgspec.Struct, frozen=True):
@@ -23,17 +58,27 @@ class SessionClock(msgspec.Struct, frozen=True):
     boot_id: str = ""
 
 
-class WriteSession(msgspec.Struct, frozen=True):
+class SessionBatch(msgspec.Struct, frozen=True, array_like=True):
+    """The origin answers at once, and saves the writes afterward."""
+
     cluster_id: str
-    record: SessionRecord
-    # The receiver's clock when the record had its age, so that a delayed message does not extend
-    # the session. A deletion needs none.
-    clock: SessionClock | None = None
+    reads: Annotated[list[tuple[str, _Index]], _BATCH_LENGTH]  # Of a block ID and an index.
+    writes: Annotated[list[SessionBlock], _BATCH_LENGTH]
+    # The receiver's clock minus the sender's, so that a delayed message extends no session.
+    clock_offset_seconds: _Seconds = 0.0
 
 
-class ReadSession(msgspec.Struct, frozen=True):
-    cluster_id: str
-    session_id: str
+class SessionBatchReply(msgspec.Struct, frozen=True, array_like=True):
+    # For each read, the header and whether the session is deleted, or None if it is unknown.
+    # The list itself is None until the origin has copied its peers' sessions.
+    sessions: list[tuple[BlockHeader, bool] | None] | None
+    refused_block_ids: list[str]  # Of the writes that would exceed the limit on blocks.
+    sequence: int  # Counts this process's changes, those of this batch included.
+    saved_sequence: int  # Counts those that are durable.
+    problem: str  # Why the origin answers no read or saves no write, or empty.
+    boot_seconds: float
+    max_pin_seconds: float  # For new sessions.
+    interval_seconds: float  # The least time between two batches of one sender.
 
 
 class ReadSessionChanges(msgspec.Struct, frozen=True):
@@ -43,11 +88,15 @@ class ReadSessionChanges(msgspec.Struct, frozen=True):
     cursor: ChangeCursor
 
 
+class WaitForSessionChanges(msgspec.Struct, frozen=True):
+    """Is answered once there is a change after `cursor`, or after a minute."""
+
+    cursor: ChangeCursor
+
+
 class SessionChanges(msgspec.Struct, frozen=True):
-    records: list[SessionRecord]
+    blocks: list[SessionBlock]
     cursor: ChangeCursor
     has_more: bool
-
-
-class SessionRecords(msgspec.Struct, frozen=True):
-    records: list[SessionRecord]
+    has_caught_up: bool
+    boot_seconds: float

@@ -1,121 +1,145 @@
-"""One origin's sessions. No I/O: the caller passes the time."""
+"""One origin's blocks of sessions. No I/O: the caller passes the time."""
 
 import heapq
 import secrets
-import sys
-from collections import Counter, deque
-from typing import NamedTuple
+from collections import Counter
+from itertools import islice
 
-from weightcast.errors import LimitExceededError, ProtocolError
 from weightcast.fleet.messages import ChangeCursor
-from weightcast.sessions.messages import EVALUATION_ID_PREFIX, SessionChanges, SessionRecord
+from weightcast.sessions.messages import (
+    BlockHeader,
+    SessionBlock,
+    SessionKind,
+)
 
-MAX_SESSION_COUNT = 4_000_000  # Deleted sessions count until they would have expired.
-MAX_FIELD_LENGTH = 128
-CHANGE_PAGE_SIZE = 8192
-# How long a tombstone outlives `max_pin_seconds`. It must exceed the difference between the ages
-# that two origins have for one session, which the timeouts of their calls limit to a few seconds.
+MAX_BLOCK_COUNT = 1_000_000  # A block counts until its lifetime and the grace period have passed.
+# How long a block outlives its sessions. It must exceed the difference between the ages that two
+# origins have for one block, which the timeouts of their calls limit to a few seconds.
 TOMBSTONE_GRACE_SECONDS = 60.0
-
-
-class _StoredSession(NamedTuple):
-    version: int
-    digest: str
-    creation_seconds: float
+MAX_CHANGES_PER_BLOCK = 4  # Bounds the change log, and the file that stores it.
 
 
 class SessionStore:
-    """Merging is commutative and idempotent, so origins converge whatever the message order."""
+    """Merging is commutative and idempotent, so origins converge whatever the message order.
 
-    def __init__(self, max_session_count: int = MAX_SESSION_COUNT) -> None:
-        self.open_counts: Counter[int] = Counter()  # By version.
+    Each change has a sequence number. The changes from `first_sequence` on include every block.
+    """
+
+    def __init__(self, max_block_count: int = MAX_BLOCK_COUNT) -> None:
+        self.open_counts: Counter[int] = Counter()  # By version, without archive pins.
         self.training_counts: Counter[int] = Counter()  # The same without evaluations.
-        self._max_session_count = max_session_count
-        self._sessions: dict[str, _StoredSession] = {}
-        self._creation_heap: list[tuple[float, str]] = []
-        self._expired_ids: deque[str] = deque()  # Tombstones that have left the heap.
+        self.evaluation_counts: Counter[int] = Counter()  # Only evaluations and archive pins.
+        self.first_sequence = 0
+        self.next_sequence = 0
+        self._counters = {
+            SessionKind.TRAINING: (self.open_counts, self.training_counts),
+            SessionKind.EVALUATION: (self.open_counts, self.evaluation_counts),
+            SessionKind.ARCHIVE_PIN: (self.evaluation_counts,),
+        }
+        self._max_block_count = max_block_count
+        self._format_1_count = 0  # Blocks of one session each, which the limit omits.
         self._log_id = secrets.token_hex(8)
-        self._changed_ids: list[str] = []
-        self._trimmed_count = 0  # Changes before `_changed_ids[0]`.
+        self._blocks: dict[int, SessionBlock] = {}  # By the sequence of the last change.
+        self._sequences: dict[str, int] = {}  # By block ID.
+        self._session_counts: dict[str, int] = {}  # Open sessions, by ID of an unexpired block.
+        self._expiry_heap: list[tuple[float, str]] = []
+        self._removal_heap: list[tuple[float, str]] = []
 
-    def merge_record(
-        self, record: SessionRecord, now_seconds: float, *, is_limited: bool = True
-    ) -> bool:
-        """Return whether `record`, which had its age at `now_seconds`, changed the store."""
-        session_id = record.session_id
-        is_short = max(len(session_id), len(record.digest)) <= MAX_FIELD_LENGTH
-        if not (is_short and record.version >= 0 and record.age_seconds >= 0):
-            raise ProtocolError(f"invalid session record: {str(record)[:400]}")
-        stored = self._sessions.get(session_id)
-        if stored is None:
-            if is_limited and len(self._creation_heap) >= self._max_session_count:
-                raise LimitExceededError(
-                    f"{self._max_session_count} sessions were created within max_pin_seconds"
-                )
-            stored = self._sessions[session_id] = _StoredSession(
-                record.version, sys.intern(record.digest), now_seconds - record.age_seconds
-            )
-            heapq.heappush(self._creation_heap, (stored.creation_seconds, session_id))
-            self._add_open_count(session_id, record.version, 1)
-        elif record.version == 0 and stored.version != 0:
-            self._close_session(session_id)
+    @property
+    def block_count(self) -> int:
+        return len(self._blocks)
+
+    @property
+    def cursor(self) -> ChangeCursor:
+        return ChangeCursor(self._log_id, self.next_sequence)
+
+    def list_refused_ids(self, blocks: list[SessionBlock]) -> list[str]:
+        """Return the IDs of those that a full store lacks. It accepts deletions."""
+        if len(self._blocks) - self._format_1_count < self._max_block_count:
+            return []
+        block_ids = (block.header.block_id for block in blocks if block.created)
+        return [block_id for block_id in block_ids if block_id not in self._sequences]
+
+    def merge_block(self, block: SessionBlock, clock_offset_seconds: float) -> None:
+        """`clock_offset_seconds` is this store's clock minus that of `block`."""
+        block_id = block.header.block_id
+        if (sequence := self._sequences.get(block_id)) is None:
+            stored = SessionBlock(block.header.shift_clock(clock_offset_seconds), b"", b"")
+            self._session_counts[block_id] = 0
+            self._format_1_count += not block.header.key
+            end_seconds = stored.header.start_seconds + stored.header.lifetime_seconds
+            heapq.heappush(self._expiry_heap, (end_seconds, block_id))
         else:
-            return False
-        self._changed_ids.append(session_id)
-        return True
+            stored = self._blocks[sequence]
+            if stored.deleted == block.deleted and stored.created == block.created:
+                return
+        created = decode_bitmap(stored.created) | decode_bitmap(block.created)
+        deleted = decode_bitmap(stored.deleted) | decode_bitmap(block.deleted)
+        merged = SessionBlock(stored.header, encode_bitmap(created), encode_bitmap(deleted))
+        if sequence is not None and merged == stored:
+            return
+        if (previous_count := self._session_counts.get(block_id)) is not None:
+            count = self._session_counts[block_id] = (created & ~deleted).bit_count()
+            self._add_open_count(stored.header, count - previous_count)
+        self._append_change(merged)
+        self._compact_changes()
 
-    def get_record(self, session_id: str, now_seconds: float) -> SessionRecord | None:
-        if (stored := self._sessions.get(session_id)) is None:
+    def get_session(self, block_id: str, index: int) -> tuple[BlockHeader, bool] | None:
+        """Return the header and whether the session is deleted. The caller checks its age."""
+        if (sequence := self._sequences.get(block_id)) is None:
             return None
-        age_seconds = now_seconds - stored.creation_seconds
-        return SessionRecord(session_id, stored.version, stored.digest, age_seconds)
+        block, bit = self._blocks[sequence], 1 << (index & 7)
+        byte_index = index >> 3
+        if byte_index < len(block.deleted) and block.deleted[byte_index] & bit:
+            return block.header, True
+        if byte_index < len(block.created) and block.created[byte_index] & bit:
+            return block.header, False
+        return None
 
-    def get_session_ids(self) -> list[str]:
-        return list(self._sessions)
+    def read_changes(
+        self, cursor: ChangeCursor, max_count: int
+    ) -> tuple[list[SessionBlock], ChangeCursor]:
+        """Return the blocks that changed after `cursor`, or all for another store's cursor."""
+        start = max(cursor.sequence if cursor.log_id == self._log_id else 0, self.first_sequence)
+        live_sequences = filter(self._blocks.__contains__, range(start, self.next_sequence))
+        blocks = list(map(self._blocks.__getitem__, islice(live_sequences, max_count)))
+        return blocks, ChangeCursor(self._log_id, next(live_sequences, self.next_sequence))
 
-    def read_changes(self, cursor: ChangeCursor, now_seconds: float) -> SessionChanges:
-        """Return one page of the records that changed after `cursor`; all, for another log's."""
-        start_index = max(cursor.sequence - self._trimmed_count, 0)
-        if cursor.log_id != self._log_id:
-            start_index = 0
-        session_ids = self._changed_ids[start_index : start_index + CHANGE_PAGE_SIZE]
-        records = [self.get_record(session_id, now_seconds) for session_id in session_ids]
-        end_index = start_index + len(session_ids)
-        return SessionChanges(
-            [record for record in records if record is not None],
-            ChangeCursor(self._log_id, self._trimmed_count + end_index),
-            has_more=end_index < len(self._changed_ids),
-        )
+    def expire_blocks(self, now_seconds: float) -> None:
+        """An expired block no longer counts, and is removed after TOMBSTONE_GRACE_SECONDS."""
+        while self._expiry_heap and self._expiry_heap[0][0] <= now_seconds:
+            end_seconds, block_id = heapq.heappop(self._expiry_heap)
+            header = self._blocks[self._sequences[block_id]].header
+            self._add_open_count(header, -self._session_counts.pop(block_id))
+            heapq.heappush(self._removal_heap, (end_seconds + TOMBSTONE_GRACE_SECONDS, block_id))
+        while self._removal_heap and self._removal_heap[0][0] <= now_seconds:
+            block = self._blocks.pop(self._sequences.pop(heapq.heappop(self._removal_heap)[1]))
+            self._format_1_count -= not block.header.key
 
-    def expire_sessions(
-        self, max_age_seconds: float, now_seconds: float, grace_seconds: float = 0.0
-    ) -> None:
-        """An expired session is a tombstone for `grace_seconds`, and is then removed."""
-        while self._creation_heap and now_seconds - self._creation_heap[0][0] >= max_age_seconds:
-            _, session_id = heapq.heappop(self._creation_heap)
-            self._close_session(session_id)
-            self._expired_ids.append(session_id)
-        while self._expired_ids:
-            age_seconds = now_seconds - self._sessions[self._expired_ids[0]].creation_seconds
-            if age_seconds < max_age_seconds + grace_seconds:
-                break
-            del self._sessions[self._expired_ids.popleft()]
-        # Trimming moves the whole list, so it waits until a share of the list has expired.
-        trim_count = len(self._changed_ids) // 8
-        if not any(self._changed_ids[i] in self._sessions for i in reversed(range(trim_count))):
-            del self._changed_ids[:trim_count]
-            self._trimmed_count += trim_count
+    def _append_change(self, block: SessionBlock) -> None:
+        self._blocks.pop(self._sequences.get(block.header.block_id, -1), None)
+        self._blocks[self.next_sequence] = block
+        self._sequences[block.header.block_id] = self.next_sequence
+        self.next_sequence += 1
 
-    def _close_session(self, session_id: str) -> None:
-        stored = self._sessions[session_id]
-        self._add_open_count(session_id, stored.version, -1)
-        self._sessions[session_id] = _StoredSession(0, "", stored.creation_seconds)
+    def _compact_changes(self) -> None:
+        """Repeat the oldest block as a new change, if the log is too long without that."""
+        while self.first_sequence not in self._blocks:
+            self.first_sequence += 1
+        if self.next_sequence - self.first_sequence > MAX_CHANGES_PER_BLOCK * len(self._blocks):
+            self._append_change(self._blocks[self.first_sequence])
 
-    def _add_open_count(self, session_id: str, version: int, increment: int) -> None:
-        counters = [self.open_counts]
-        if not session_id.startswith(EVALUATION_ID_PREFIX):
-            counters.append(self.training_counts)
-        for counts in counters if version else ():
-            counts[version] += increment
-            if not counts[version]:
-                del counts[version]
+    def _add_open_count(self, header: BlockHeader, increment: int) -> None:
+        for counts in self._counters[header.kind]:
+            if count := counts.get(header.version, 0) + increment:
+                counts[header.version] = count
+            else:
+                counts.pop(header.version, None)
+
+
+def decode_bitmap(bitmap: bytes) -> int:
+    return int.from_bytes(bitmap, "little")
+
+
+def encode_bitmap(bits: int) -> bytes:
+    return bits.to_bytes((bits.bit_length() + 7) // 8, "little")

@@ -4,7 +4,7 @@ import os
 from collections.abc import Callable
 
 from weightcast.codec.base_ranges import copy_bytes
-from weightcast.codec.chunk_decoder import decode_and_checksum_chunk, decode_chunk
+from weightcast.codec.chunk_decoder import decode_and_hash_chunk, prepare_decoders
 from weightcast.errors import ChecksumMismatchError
 from weightcast.format.digest import hash_chunk
 from weightcast.format.encoding import EncodedChunk, Encoding
@@ -45,6 +45,8 @@ class ContentStore:
         self.relays_compressed_chunks = True
         self._cache = cache
         self._on_corruption = on_corruption
+        if self.base is not None:
+            prepare_decoders(data.size)
 
     def read_payload(
         self, index: int, base_update_id: str | None
@@ -72,6 +74,11 @@ class ContentStore:
         if self._on_corruption and not self.table.get_row(index).matches_digest(content):
             self._on_corruption(index)
 
+    def get_chunk_buffer(self, index: int) -> memoryview | None:
+        """Unverified bytes must not overwrite a base that a delta may still need."""
+        is_base = (base := self.base) is not None and base.files is self.data.files
+        return None if is_base else self.data.get_chunk(index)
+
     def write_payload(self, index: int, header: PayloadHeader, payload: memoryview) -> bool:
         if header.encoding is Encoding.RAW:
             copy_bytes(self.data.get_chunk(index), payload)
@@ -90,14 +97,10 @@ class ContentStore:
             self._cache.add_payload(index, held, self.data.size)
 
     def rebuild_chunk(self, index: int, header: PayloadHeader, payload: memoryview) -> None:
-        """The checksum alone misses some changes of the base, and some faults of the decoder."""
         chunk, row = EncodedChunk(header.encoding, payload), header.row
-        checksum = row.checksum
-        if header.digest == row.payload_digest:
-            checksum = decode_and_checksum_chunk(chunk, self.data, index, self.base)
-        else:
-            decode_chunk(chunk, self.data, index, self.base)
-        if checksum != row.checksum or not row.matches_digest(self.data.get_chunk(index)):
+        digest, checksum = decode_and_hash_chunk(chunk, self.data, index, self.base)
+        is_original = header.digest == row.payload_digest  # A row of format 1 has no checksum.
+        if digest != row.digest or (is_original and checksum != row.checksum):
             raise ChecksumMismatchError(
                 f"chunk {index=} does not rebuild to digest={row.digest.hex()} "
                 f"from base_update_id={self.base_update_id}"

@@ -1,6 +1,6 @@
 """How a transfer reads and writes chunks, whether they are in a slot, a pack or a snapshot."""
 
-from typing import NamedTuple, Protocol
+from typing import NamedTuple, Protocol, runtime_checkable
 
 from weightcast.format.chunk_table import ChunkRow, ChunkTable
 from weightcast.format.encoding import Encoding
@@ -48,3 +48,11 @@ class ChunkSink(ChunkSource, Protocol):
         """
 
     def rebuild_chunk(self, index: int, header: PayloadHeader, payload: memoryview) -> None: ...
+
+
+@runtime_checkable
+class MappedSink(Protocol):
+    """A ChunkSink into whose memory a stream can read a raw payload, which saves a copy."""
+
+    def get_chunk_buffer(self, index: int) -> memoryview | None:
+        """Return the chunk's memory, if any. `write_payload` accepts it as the payload."""

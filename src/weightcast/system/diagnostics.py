@@ -6,14 +6,18 @@ import logging
 import math
 import re
 import sys
+from contextvars import ContextVar
 from datetime import UTC, datetime
 
-from weightcast.config import read_variable
+from weightcast.config import DEFAULT_MODEL, read_variable
 from weightcast.errors import ConfigurationError
 
 LOG_LEVELS = ("debug", "info", "warning", "error")
 LOG_FORMATS = ("text", "json")
 TEXT_FORMAT = "%(asctime)s %(levelname)s %(name)s %(message)s"
+
+# A task sets it, and the records of the tasks and calls that it starts then name that model.
+logged_model = ContextVar("logged_model", default=DEFAULT_MODEL)
 
 _PLACEHOLDER = re.compile(r"%%|(?:(\w+)=)?%[-+ #0-9.]*[a-zA-Z]")
 
@@ -51,6 +55,10 @@ class TextFormatter(logging.Formatter):
     def format(self, record: logging.LogRecord) -> str:
         return escape_lines(super().format(record))
 
+    def formatMessage(self, record: logging.LogRecord) -> str:
+        suffix = "" if (model := logged_model.get()) == DEFAULT_MODEL else f" model={model}"
+        return super().formatMessage(record) + suffix
+
 
 class JsonFormatter(logging.Formatter):
     """Turns each `key=%s` of a message's template into a field.
@@ -73,6 +81,8 @@ class JsonFormatter(logging.Formatter):
         for key, value in zip(keys, record.args or (), strict=False):
             if key is not None:
                 fields.setdefault(key, _convert_value(value))
+        if (model := logged_model.get()) != DEFAULT_MODEL:
+            fields.setdefault("model", model)
         return json.dumps(fields)
 
 

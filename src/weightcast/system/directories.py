@@ -5,12 +5,16 @@ import fcntl
 import math
 import os
 import tempfile
+import threading
+from collections.abc import Iterator
 from pathlib import Path
 
 from weightcast.errors import ConfigurationError
 
 LOCK_FILE = "process.lock"
 FALLBACK_TEMPORARY_DIRECTORIES = ("/tmp", "/dev/shm")
+
+_thread_state = threading.local()
 
 
 def select_temporary_directory(max_length: float = math.inf) -> str:
@@ -48,8 +52,21 @@ def lock_directory(directory: Path) -> int:
     return descriptor
 
 
+@contextlib.contextmanager
+def defer_directory_syncs() -> Iterator[set[Path]]:
+    """Collect this thread's calls of `sync_directory`, which the caller must then make."""
+    _thread_state.deferred_paths = paths = set[Path]()
+    try:
+        yield paths
+    finally:
+        del _thread_state.deferred_paths
+
+
 def sync_directory(directory: Path) -> None:
     """Make the creation, renaming and removal of the entries of `directory` durable."""
+    if (paths := getattr(_thread_state, "deferred_paths", None)) is not None:
+        paths.add(directory)
+        return
     sync_file(directory, os.O_DIRECTORY)
 
 

@@ -7,14 +7,17 @@ largest recent allocations. See journal/soak.md.
 import contextlib
 import ctypes
 import mmap
+import re
 import time
+from pathlib import Path
 
 from weightcast.system.threads import start_daemon_thread
 
 MAX_HEAP_BUFFER_LENGTH = 2 << 20
 TRIM_INTERVAL_SECONDS = 5.0
 # A lower threshold makes each chunk fault its arrays in again. `trim_heap` releases the rest.
-_SERVER_THRESHOLD_BYTES = 16 << 20
+_MMAP_THRESHOLD_BYTES = 32 << 20  # glibc's maximum. The largest chunk has 16 MiB and its padding.
+_TRIM_THRESHOLD_BYTES = 64 << 20
 _M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD, _M_ARENA_MAX = -1, -3, -8
 
 
@@ -23,12 +26,26 @@ def trim_heap() -> None:
         malloc_trim(0)
 
 
+def release_library_pages(name: str) -> None:
+    """Unmap a shared library's unmodified pages. A later use maps them again."""
+    # A mapping that the dynamic linker has relocated has anonymous or swapped pages, and must stay.
+    fields = r"(?:[A-Z].*\n)*?"
+    header = rf"^(\w+)-(\w+) r-.p .*/{re.escape(name)}\n"
+    pattern = rf"{header}{fields}Anonymous: +0 kB\n{fields}Swap: +0 kB"
+    with contextlib.suppress(OSError):  # A sandbox may hide /proc.
+        mappings = Path("/proc/self/smaps").read_text(errors="replace")
+        for bounds in re.findall(pattern, mappings, re.MULTILINE):
+            start, end = (int(item, 16) for item in bounds)
+            arguments = ctypes.c_void_p(start), ctypes.c_size_t(end - start), mmap.MADV_DONTNEED
+            ctypes.CDLL(None).madvise(*arguments)
+
+
 def configure_server_heap() -> None:
     """Use one arena, and trim it periodically. Never call it in a learner or engine."""
     if mallopt := getattr(ctypes.CDLL(None), "mallopt", None):
         mallopt(_M_ARENA_MAX, 1)
-        mallopt(_M_MMAP_THRESHOLD, _SERVER_THRESHOLD_BYTES)
-        mallopt(_M_TRIM_THRESHOLD, _SERVER_THRESHOLD_BYTES)
+        mallopt(_M_MMAP_THRESHOLD, _MMAP_THRESHOLD_BYTES)
+        mallopt(_M_TRIM_THRESHOLD, _TRIM_THRESHOLD_BYTES)
         start_daemon_thread(_trim_heap_forever, "heap-trim")
 
 

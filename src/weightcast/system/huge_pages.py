@@ -24,14 +24,14 @@ _libc.madvise.argtypes = [ctypes.c_void_p, ctypes.c_size_t, ctypes.c_int]
 def allocate_huge_pages(descriptor: int, offset: int, length: int) -> None:
     """Allocate what whole huge pages it can of a range of a tmpfs file, and keep its content.
 
-    `offset` is a multiple of HUGE_PAGE_SIZE, and the range is within the file's size. It has no
+    `offset` is a multiple of HUGE_PAGE_SIZE, and the file grows to include those pages. It has no
     effect before Linux 6.1 or in fragmented memory, so the caller must still reserve the range.
     """
     if not (length := length - length % HUGE_PAGE_SIZE) or not is_in_memory(descriptor):
         return
     with contextlib.suppress(OSError), mmap.mmap(-1, length + HUGE_PAGE_SIZE) as reservation:
-        for page_offset in range(offset, offset + length, HUGE_PAGE_SIZE):
-            os.posix_fallocate(descriptor, page_offset, 1)  # The kernel skips an empty range.
+        for last_offset in range(offset + HUGE_PAGE_SIZE - 1, offset + length, HUGE_PAGE_SIZE):
+            os.posix_fallocate(descriptor, last_offset, 1)  # The kernel skips an empty range.
         address = ctypes.addressof(ctypes.c_char.from_buffer(reservation))
         address += -address % HUGE_PAGE_SIZE
         protection, flags = mmap.PROT_READ | mmap.PROT_WRITE, mmap.MAP_SHARED | _MAP_FIXED

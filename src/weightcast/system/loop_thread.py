@@ -2,6 +2,7 @@
 
 import asyncio
 import concurrent.futures
+import contextlib
 from collections.abc import Callable, Coroutine
 from typing import Any, TypeVar
 
@@ -60,3 +61,9 @@ class LoopThread:
 
     def _run_loop(self) -> None:
         run_on_loop(self._loop, self._stop.wait())
+
+
+def run_blocking(coroutine: Coroutine[Any, Any, ResultT]) -> ResultT:
+    """Run `coroutine` on a LoopThread of its own."""
+    with contextlib.closing(LoopThread()) as loop:
+        return loop.run(coroutine)

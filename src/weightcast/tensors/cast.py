@@ -1,4 +1,4 @@
-"""Casts floating-point tensors block by block as they are read, so that no copy of one exists.
+"""Casts and quantizes tensors block by block as they are read, so that no copy of one exists.
 
 The rounding is that of `torch.Tensor.to`: to nearest even, and through float32.
 """
@@ -6,7 +6,7 @@ The rounding is that of `torch.Tensor.to`: to nearest even, and through float32.
 import fnmatch
 import json
 import logging
-from collections.abc import Collection, Mapping
+from collections.abc import Collection, Iterable, Mapping
 from dataclasses import dataclass
 from functools import cache
 from typing import Any, Self
@@ -20,8 +20,10 @@ from weightcast.format.model_files import CONFIGURATION_NAME
 from weightcast.format.safetensors import DTYPE_BITS, DTYPE_NAMES
 from weightcast.kernels.interface import BFLOAT16_NAN, CAST_STEP_SIZE
 from weightcast.kernels.loader import get_kernels
+from weightcast.tensors.device_segments import DeviceCastSegment, TorchSegment
 from weightcast.tensors.file_selection import Patterns, list_patterns
 from weightcast.tensors.flat_tensor import FlatTensor
+from weightcast.tensors.quantization import Quantization, Shape
 from weightcast.tensors.source import MemorySegment, Segment, SourceFile
 from weightcast.tensors.validation import read_configuration
 
@@ -34,21 +36,50 @@ _TARGET_DTYPES = {DTYPE_NAMES[dtype]: dtype for dtype in ("BF16", "F16", "F32")}
 
 @dataclass(frozen=True)
 class TensorCast:
+    """How a publish changes the dtypes of its input: first `dtype`, then `quantization`."""
+
     dtype: str | None = None  # A safetensors dtype. None casts nothing.
     keep_patterns: tuple[str, ...] = ()
+    quantization: Quantization | None = None
 
     @classmethod
-    def from_arguments(cls, dtype: object, keep_dtype: Patterns) -> Self:
+    def from_arguments(
+        cls, dtype: object, keep_dtype: Patterns, quantization: object = None
+    ) -> Self:
         """`dtype` is a name, or a dtype of torch or numpy."""
         patterns = list_patterns(keep_dtype)
         if not all(isinstance(pattern, str) and pattern for pattern in patterns):
             raise ConfigurationError(f"keep_dtype={patterns!r} are not patterns of tensor names")
-        if dtype is None:
+        keep_patterns = tuple(sorted(patterns))
+        if dtype is None and quantization is None:
             return cls()
+        scheme = (
+            None if quantization is None else Quantization.from_name(quantization, keep_patterns)
+        )
+        if dtype is None:
+            return cls(None, keep_patterns, scheme)
         name = getattr(dtype, "__name__", None) or str(dtype).removeprefix("torch.")
         if name not in _TARGET_DTYPES:
             raise ConfigurationError(f"{dtype=} is not one of {', '.join(_TARGET_DTYPES)}")
-        return cls(_TARGET_DTYPES[name], tuple(sorted(patterns)))
+        return cls(_TARGET_DTYPES[name], keep_patterns, scheme)
+
+    @property
+    def is_enabled(self) -> bool:
+        return self.dtype is not None or self.quantization is not None
+
+    def is_quantized(self, name: str, shape: Shape) -> bool:
+        return self.quantization is not None and self.quantization.is_selected(name, shape)
+
+    def get_row_alignment(self, name: str, shape: Shape) -> int:
+        """A shard of the tensor can be converted alone if it has a multiple of this many rows."""
+        if self.quantization is None or not self.is_quantized(name, shape):
+            return 1
+        return self.quantization.scheme.block_row_count
+
+    def convert_tensor(self, tensor: FlatTensor) -> list[FlatTensor]:
+        """Return the published tensor, and then its scales if it has any. No content is read."""
+        tensor = self.cast_tensor(tensor)
+        return self.quantization.quantize_tensor(tensor) if self.quantization else [tensor]
 
     def cast_tensor(self, tensor: FlatTensor) -> FlatTensor:
         """No content is read. Returns `tensor` itself if its dtype stays."""
@@ -56,7 +87,11 @@ class TensorCast:
         if dtype == tensor.dtype or tensor.dtype not in _STORED_TYPES or self._is_kept(tensor.name):
             return tensor
         length = tensor.content.length * DTYPE_BITS[dtype] // DTYPE_BITS[tensor.dtype]
-        content = CastSegment(tensor.content, tensor.dtype, dtype, length)
+        content: Segment = (
+            DeviceCastSegment(tensor.content, tensor.dtype, dtype, length)
+            if isinstance(tensor.content, TorchSegment)
+            else CastSegment(tensor.content, tensor.dtype, dtype, length)
+        )
         return msgspec.structs.replace(tensor, dtype=dtype, content=content)
 
     def check_names(self, names: Collection[str], aliases: Mapping[str, str]) -> None:
@@ -71,8 +106,15 @@ class TensorCast:
             if not fnmatch.filter([*names, *aliases], pattern):
                 _warn_of_unused_pattern(pattern)
 
-    def update_configuration(self, files: list[SourceFile]) -> list[SourceFile]:
-        """Return `files` with the new dtype in config.json, from which servers take theirs."""
+    def update_configuration(
+        self, files: list[SourceFile], shapes: Iterable[tuple[str, Shape]]
+    ) -> list[SourceFile]:
+        """Return `files` with the new formats in config.json, from which servers take theirs.
+
+        `shapes` has the name and shape of each of the model's tensors.
+        """
+        if self.quantization is not None:
+            files = self.quantization.update_configuration(files, shapes)
         if self.dtype is None:
             return files
         return [

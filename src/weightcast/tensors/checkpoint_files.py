@@ -1,4 +1,4 @@
-"""Rewrites the safetensors files of a saved checkpoint for a cast or for partitions.
+"""Rewrites the safetensors files of a saved checkpoint for a cast, a quantization or partitions.
 
 Only the shards of one model are combined. Any other file, such as a value head's or an adapter's,
 keeps its name and its tensors.
@@ -19,7 +19,7 @@ from weightcast.format.model_files import (
 )
 from weightcast.format.safetensors import MAX_HEADER_SIZE, SAFETENSORS_SUFFIX
 from weightcast.tensors.cast import TensorCast
-from weightcast.tensors.flat_tensor import FlatTensor
+from weightcast.tensors.flat_tensor import FlatTensor, iterate_shapes
 from weightcast.tensors.model_format import ModelFormat
 from weightcast.tensors.partitioning import Partitioning
 from weightcast.tensors.source import MemorySegment, SegmentSlice, Source, SourceFile, read_segment
@@ -48,14 +48,22 @@ def rewrite_checkpoint(
         model_names, model_format = set(source.headers), ModelFormat.from_files(source.files)
     model_files = [file for file in source.files if file.name in model_names]
     stored_tensors, aliases = _unpack_files(model_files)
-    tensors = list(map(cast.cast_tensor, stored_tensors))
+    tensors = [part for tensor in stored_tensors for part in cast.convert_tensor(tensor)]
+    shapes = dict(iterate_shapes(stored_tensors))
+    for alias, name in aliases.items():
+        shape = shapes.get(name, ())
+        if cast.is_quantized(name, shape) or cast.is_quantized(alias, shape):
+            raise InvalidWeightsError(
+                f"cannot quantize the tied tensors {alias!r} and {name!r}: save both, or exclude "
+                "them with keep_dtype"
+            )
     other_files = [_cast_file(file, cast) for file in source.files if file.name not in model_names]
     if partitioning.is_enabled or not all(map(operator.is_, tensors, stored_tensors)):
         _, model_files = model_format.lay_out_tensors(
             tensors, aliases, max_shard_size, partitioning
         )
         other_files = [file for file in other_files if model_names.isdisjoint(_list_shards(file))]
-    files = cast.update_configuration(model_files + other_files)
+    files = cast.update_configuration(model_files + other_files, iterate_shapes(tensors))
     return [_update_index(file, files) if file in other_files else file for file in files]
 
 

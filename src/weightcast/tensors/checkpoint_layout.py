@@ -12,7 +12,7 @@ from functools import lru_cache
 from typing import Any, NamedTuple
 
 from weightcast.errors import InvalidWeightsError
-from weightcast.system.memory_files import create_anonymous_file
+from weightcast.tensors.empty_model import create_empty_model, create_model_config, find_model_class
 from weightcast.tensors.torch_tensors import is_torch_tensor
 
 logger = logging.getLogger(__name__)
@@ -91,7 +91,8 @@ def load_checkpoint_layout(configuration: str) -> CheckpointLayout:
     if "model_type" not in fields or fields.get("quantization_config"):
         return CheckpointLayout({})
     try:
-        model = _create_empty_model(fields)
+        config = create_model_config(fields)
+        model = create_empty_model(find_model_class(config), config)
         is_tied = getattr(model.config, "tie_word_embeddings", None)
         return CheckpointLayout(_trace_conversion(model), f"{model.base_model_prefix}.", is_tied)
     except Exception as error:  # The errors of transformers have no base class.
@@ -102,28 +103,6 @@ def load_checkpoint_layout(configuration: str) -> CheckpointLayout:
             error,
         )
         return CheckpointLayout({})
-
-
-def _create_empty_model(fields: dict[str, Any]) -> Any:
-    """Only classes of transformers itself are used, never code that the configuration names."""
-    import torch
-    import transformers
-
-    # `from_dict` does not decode infinities, and no directory need be writable.
-    with open(create_anonymous_file("config"), "w") as file:
-        json.dump(fields, file)
-        file.flush()
-        config: Any = transformers.CONFIG_MAPPING[fields["model_type"]].from_json_file(
-            f"/proc/self/fd/{file.fileno()}"
-        )
-    if config.architectures:
-        model_class = getattr(transformers, config.architectures[0].removeprefix("FSDP"))
-    else:
-        model_class = transformers.MODEL_FOR_CAUSAL_LM_MAPPING[type(config)]
-    if not issubclass(model_class, transformers.PreTrainedModel):
-        raise TypeError(f"architectures={config.architectures} names no model")
-    with torch.device("meta"):
-        return model_class(config)
 
 
 def _trace_conversion(model: Any) -> dict[tuple[str, Shape], list[_View]]:

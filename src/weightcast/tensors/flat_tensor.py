@@ -1,6 +1,7 @@
 """Conversion of the caller's tensors to dtype, shape and row-major little-endian bytes."""
 
 import operator
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 from functools import cache
 from typing import Any
@@ -38,6 +39,10 @@ class FlatTensor(msgspec.Struct, gc=False):
     content: Segment
     partition: int | None = None
     rank: int = 0  # That uploads it.
+
+
+def iterate_shapes(tensors: Iterable[Any]) -> Iterator[tuple[str, tuple[int, ...]]]:
+    return ((tensor.name, tensor.shape) for tensor in tensors)
 
 
 @cache

@@ -51,8 +51,10 @@ class InputFiles:
             for file in self._open_path(path, skips_weights=skips_weights)
         }
         self._patterns.check_literal_includes(files)
-        if (configuration := files.get(ADAPTER_CONFIGURATION_NAME)) is not None and (
-            base := resolve_base_model_file(configuration, files.get(BASE_MODEL_NAME))
+        if (
+            BASE_MODEL_NAME not in self._patterns.exclude
+            and (configuration := files.get(ADAPTER_CONFIGURATION_NAME)) is not None
+            and (base := resolve_base_model_file(configuration, files.get(BASE_MODEL_NAME)))
         ):
             files[base.name] = base
         return list(files.values())

@@ -25,6 +25,7 @@ from weightcast.tensors.checkpoint_layout import (
     load_checkpoint_layout,
 )
 from weightcast.tensors.flat_tensor import FlatTensor
+from weightcast.tensors.loaded_schema import align_loaded_schemas
 from weightcast.tensors.partitioning import Partitioning
 from weightcast.tensors.source import SourceFile
 from weightcast.tensors.tensor_files import (
@@ -96,6 +97,9 @@ class ModelFormat:
         if self.configuration is None:
             return schema, head_schema
         schema, head_schema = map(self._normalize_schema, (schema, head_schema))
+        if loaded_schemas := align_loaded_schemas(self.configuration, schema, head_schema):
+            return loaded_schemas
+        # transformers 4 exposes no loading rules, and none has them for a custom architecture.
         prefix = self._load_layout().base_model_prefix
         schema = _add_prefix(prefix, schema, head_schema)
         head_schema = _add_prefix(prefix, head_schema, schema)

@@ -7,7 +7,7 @@ import os
 from bisect import bisect_right
 from collections.abc import Iterable, Iterator, Sequence
 from itertools import accumulate
-from typing import Any, Protocol
+from typing import Any, NamedTuple, Protocol
 
 import msgspec
 import numpy
@@ -16,6 +16,7 @@ from xxhash import xxh3_128_digest
 
 from weightcast.codec.base_ranges import copy_bytes
 from weightcast.errors import InvalidWeightsError
+from weightcast.format.linear_checksum import LinearChecksum
 from weightcast.format.manifest import ChunkRange, FileSpec, validate_files
 from weightcast.format.safetensors import (
     LENGTH_PREFIX_SIZE,
@@ -29,7 +30,8 @@ from weightcast.system.heap import allocate_buffer
 class Segment(Protocol):
     """A run of bytes in memory, on an accelerator or in a file.
 
-    One that is contiguous in host memory also has `get_view`.
+    One that is contiguous in host memory also has `get_view`. One that consists of several such
+    runs may have `list_parts`.
     """
 
     length: int
@@ -140,10 +142,24 @@ def list_views(segment: Segment, start: int, staging: memoryview) -> list[memory
         return [view for part in segment.split_range(start, staging) for view in list_views(*part)]
     if isinstance(segment, SegmentSlice):
         return list_views(segment.segment, segment.offset + start, staging)
+    if (list_parts := getattr(segment, "list_parts", None)) and (parts := list_parts()):
+        return slice_views(parts, start, len(staging))
     if get_view := getattr(segment, "get_view", None):
         return [get_view()[start : start + len(staging)]]
     segment.copy_to(start, staging)
     return [staging]
+
+
+def slice_views(views: list[memoryview], start: int, length: int) -> list[memoryview]:
+    """Return that range of their concatenation."""
+    if start == 0 and sum(map(len, views)) == length:
+        return views
+    parts = []
+    for view in views:
+        if part := view[max(0, start) : max(0, start + length)]:
+            parts.append(part)
+        start -= len(view)
+    return parts
 
 
 class SourceFile:
@@ -173,8 +189,10 @@ class SourceFile:
         return FileSpec(self.name, self.length, self.partition, self.rank)
 
     def replace_segments(self, segments: Sequence[Segment]) -> "SourceFile":
-        """Return a local file with the same name, header and partition."""
-        return SourceFile(self.name, segments, self.header, partition=self.partition)
+        """Return a local file with the same name, header, partition and rank."""
+        return SourceFile(
+            self.name, segments, self.header, partition=self.partition, rank=self.rank
+        )
 
     def copy_to(self, start: int, destination: memoryview) -> None:
         for segment, segment_start, part in self.split_range(start, destination):
@@ -194,8 +212,18 @@ class SourceFile:
             position, segment_start, index = end, 0, index + 1
 
 
+class WordChanges(NamedTuple):
+    """The 16-bit words of a range that differ from those of the previous source."""
+
+    indexes: NDArray[numpy.int32]  # Ascending, from the start of the range.
+    differences: NDArray[numpy.uint16]  # The new words minus the old ones.
+    checksum: LinearChecksum  # Of the range's new bytes at offset 0, not derived from the changes.
+
+
 class Source:
     """A validated set of files. `is_spooled` means that it must not be held in memory."""
+
+    is_captured = False  # If set, the caller may already change its tensors and files.
 
     def __init__(self, files: Iterable[SourceFile], *, is_spooled: bool = False) -> None:
         self.files = sorted(files, key=lambda file: file.name)
@@ -209,3 +237,7 @@ class Source:
 
     def copy_range(self, byte_range: ChunkRange, destination: memoryview) -> None:
         self.files[byte_range.file_index].copy_to(byte_range.offset, destination)
+
+    def read_changes(self, byte_range: ChunkRange) -> WordChanges | None:
+        """Return None unless the changes of this chunk are known and sparse."""
+        return None

@@ -23,6 +23,7 @@ from weightcast.format.safetensors import (
     encode_header,
 )
 from weightcast.tensors.cast import NO_CAST, TensorCast
+from weightcast.tensors.device_segments import synchronize_devices
 from weightcast.tensors.flat_tensor import FlatTensor, flatten_tensor
 from weightcast.tensors.source import MemorySegment, Segment, SourceFile, are_segments_equal
 from weightcast.tensors.tied_tensors import (
@@ -30,6 +31,7 @@ from weightcast.tensors.tied_tensors import (
     are_tied_by_convention,
     select_stored_names,
 )
+from weightcast.tensors.torch_tensors import unwrap_tensor
 
 MAX_SHARD_SIZE = 4 * GIB
 
@@ -56,7 +58,7 @@ def iterate_named_tensors(weights: Any) -> Iterator[tuple[Any, Any]]:
         if pair[0] in names:
             raise InvalidWeightsError(f"tensor name={pair[0]!r} occurs twice")
         names.add(pair[0])
-        yield pair[0], pair[1]
+        yield pair[0], unwrap_tensor(*pair)
     if not names:
         raise InvalidWeightsError("there is nothing to publish: weights contains no tensor")
 
@@ -75,8 +77,11 @@ def collect_tensors(
     first_names = {}
     tied_tensors = TiedTensorIndex(may_keep_tensors=store is None)
     for name, value in iterate_named_tensors(weights):
-        tensor = cast.cast_tensor(flatten_tensor(name, value))
-        first_name = tied_tensors.find_stored_name(name, value) if may_tie(name) else name
+        tensor, *scales = cast.convert_tensor(flatten_tensor(name, value))
+        can_tie = may_tie(name) and not scales
+        first_name = tied_tensors.find_stored_name(name, value) if can_tie else name
+        if store is not None:
+            synchronize_devices([tensor.content])
         is_tied = first_name != name
         if is_tied and store is not None:
             # torch does not count every write, so a buffer that was refilled with equal values
@@ -87,9 +92,11 @@ def collect_tensors(
             )
         if is_tied:
             first_names[name] = first_name
-        else:
-            tensor.content = store(tensor) if store else tensor.content
-            tensors[name] = tensor
+            continue
+        for part in (tensor, *scales):
+            if tensors.setdefault(part.name, part) is not part:
+                raise InvalidWeightsError(f"tensor name={part.name!r} occurs twice")
+            part.content = store(part) if store else part.content
     aliases = select_stored_names(first_names)
     cast.check_names(tensors, aliases)
     for name in aliases.keys() & tensors.keys():

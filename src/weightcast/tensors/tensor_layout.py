@@ -29,6 +29,7 @@ MAX_BATCH_TENSOR_COUNT = 512
 MAX_GROUP_LENGTH = 256 * KIB
 # Below this, a second copy from the L2 cache costs less than a byte view of each array.
 _MIN_LENGTH_FOR_ARRAY_VIEWS = 16 * KIB
+_MIN_LENGTH_FOR_PARTS = 24 * KIB  # From here on, a kernel reads each tensor where it is.
 
 _get_dtype = operator.attrgetter("dtype")
 _get_shape = operator.attrgetter("shape")
@@ -74,6 +75,12 @@ class _GroupSegment(msgspec.Struct, gc=False):
     tensors: _HostArrays | HostTensors
     indexes: slice
     length: int
+
+    def list_parts(self) -> list[memoryview]:
+        """Return nothing if copying the tensors costs less than their views."""
+        indexes = range(self.indexes.start, self.indexes.stop)
+        is_worth_views = self.length >= _MIN_LENGTH_FOR_PARTS * len(indexes)
+        return list(map(self.tensors.get_view, indexes)) if is_worth_views else []
 
     def copy_to(self, start: int, destination: memoryview) -> None:
         end = start + len(destination)

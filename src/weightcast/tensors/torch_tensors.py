@@ -3,7 +3,7 @@
 import ctypes
 import operator
 import sys
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from typing import Any
 
 import msgspec
@@ -12,6 +12,7 @@ from numpy.typing import NDArray
 
 from weightcast.codec.base_ranges import copy_bytes
 from weightcast.errors import InvalidWeightsError
+from weightcast.tensors.device_segments import DeviceSegment
 from weightcast.tensors.source import MemorySegment, Segment
 
 # A slice of this view is the cheapest way from an address to a buffer. It allocates nothing.
@@ -22,6 +23,52 @@ _FREED_MESSAGE = "a tensor's storage was freed while it was being published"
 def is_torch_tensor(tensor: object) -> bool:
     torch = sys.modules.get("torch")
     return torch is not None and isinstance(tensor, torch.Tensor)
+
+
+def unwrap_tensor(name: str, tensor: Any) -> Any:
+    """Return the plain tensor that a wrapper subclass stands for, and any other value as it is."""
+    if not _is_wrapper(tensor):
+        return tensor
+    torch = sys.modules["torch"]
+    cause: Exception | None = None
+    try:
+        # Only the subclass knows its values: it may scale its inner tensor, or still await it.
+        with torch.no_grad():
+            values = torch.empty(tensor.shape, dtype=tensor.dtype, device=tensor.device)
+            values.copy_(tensor)
+            content = view_as_bytes(values)
+            for inner in _iterate_inner_tensors(tensor):
+                is_similar = (inner.dtype, inner.shape) == (values.dtype, values.shape)
+                if is_similar and torch.equal(view_as_bytes(inner), content):
+                    return inner
+    except Exception as error:  # The subclass's own code can raise any type.
+        cause = error
+    raise InvalidWeightsError(
+        f"cannot publish tensor {name!r}: its type {type(tensor).__name__} holds no plain tensor "
+        "with the same values. Dequantize it, or publish the saved checkpoint"
+    ) from cause
+
+
+def _is_wrapper(tensor: Any) -> bool:
+    """A DTensor is none: each rank holds only a part of its values."""
+    return (
+        is_torch_tensor(tensor)
+        and type(tensor).__torch_dispatch__ is not sys.modules["torch"].Tensor.__torch_dispatch__
+        and not hasattr(tensor, "device_mesh")
+        and any(map(is_torch_tensor, _list_attributes(tensor)))
+    )
+
+
+def _list_attributes(tensor: Any) -> list[Any]:
+    names = (
+        tensor.__tensor_flatten__()[0] if hasattr(tensor, "__tensor_flatten__") else vars(tensor)
+    )
+    return [getattr(tensor, name) for name in names]
+
+
+def _iterate_inner_tensors(wrapper: Any) -> Iterator[Any]:
+    for inner in filter(is_torch_tensor, _list_attributes(wrapper)):
+        yield from _iterate_inner_tensors(inner) if _is_wrapper(inner) else [inner]
 
 
 def view_as_bytes(tensor: Any) -> Any:
@@ -42,10 +89,7 @@ def describe_content(tensor: Any) -> Segment:
     if tensor.untyped_storage().nbytes() == 0:
         raise ValueError("its storage has been freed")
     if not tensor.is_cpu:
-        content = view_as_bytes(tensor)
-        # Other threads copy it, and they are not ordered after the caller's stream.
-        torch.get_device_module(content.device).synchronize(content.device)
-        return DeviceSegment(content, length)
+        return DeviceSegment(view_as_bytes(tensor))
     if not tensor.is_contiguous() or tensor.is_conj() or tensor.is_neg():
         tensor = view_as_bytes(tensor)
     storage = tensor.untyped_storage()
@@ -140,16 +184,3 @@ def open_host_tensors(
 
 def collect_integers(values: Iterable[int]) -> NDArray[numpy.int64]:
     return numpy.fromiter(values, numpy.int64)
-
-
-class DeviceSegment(msgspec.Struct, gc=False):
-    """A flat uint8 tensor on an accelerator, copied to the host range by range."""
-
-    content: Any
-    length: int
-
-    def copy_to(self, start: int, destination: memoryview) -> None:
-        torch = sys.modules["torch"]
-        if destination:
-            host_tensor = torch.frombuffer(destination, dtype=torch.uint8)
-            host_tensor.copy_(self.content[start : start + len(destination)])

@@ -117,7 +117,11 @@ def _check_tensor_names(source: Source) -> None:
     file_names = {file.name for file in source.files}
     for file_name, header in source.headers.items():
         if file_name.startswith(ADAPTER_STEM) and ADAPTER_CONFIGURATION_NAME in file_names:
-            pattern, remedy = _NAMED_ADAPTER_NAME, "publish peft.get_peft_model_state_dict(model)"
+            pattern = _NAMED_ADAPTER_NAME
+            remedy = (
+                "publish peft.get_peft_model_state_dict(model), and pass "
+                "save_embedding_layers=False to it or to save_pretrained"
+            )
         elif "/" not in file_name and CONFIGURATION_NAME in file_names:
             pattern = _UNMERGED_NAME
             remedy = (

@@ -8,6 +8,8 @@ from collections.abc import Iterable, Mapping
 from itertools import accumulate
 from typing import TYPE_CHECKING, NamedTuple
 
+from weightcast.config import DEFAULT_MODEL
+
 if TYPE_CHECKING:
     from prometheus_client.core import Metric as MetricFamily
 
@@ -36,25 +38,39 @@ class Metric(NamedTuple):
     description: str
     value: float | Mapping[str, float] | DurationHistogram  # A mapping is keyed by `label`'s value.
     label: str = ""
+    model: str = DEFAULT_MODEL  # Any other becomes the label `model`.
+
+
+def assign_model(model: str, metrics: Iterable[Metric]) -> list[Metric]:
+    return [metric._replace(model=model) for metric in metrics]
 
 
 def create_families(prefix: str, metrics: Iterable[Metric]) -> Iterable["MetricFamily"]:
+    """Metrics with the same name, of different models, form one family."""
+    families: dict[str, MetricFamily] = {}
+    for metric in metrics:
+        family = _create_family(prefix, metric)
+        if metric.model != DEFAULT_MODEL:
+            for sample in family.samples:
+                sample.labels["model"] = metric.model
+        if families.setdefault(metric.name, family) is not family:
+            families[metric.name].samples += family.samples
+    return families.values()
+
+
+def _create_family(prefix: str, metric: Metric) -> "MetricFamily":
     from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, HistogramMetricFamily
 
-    for short_name, description, value, label in metrics:
-        name = f"{prefix}_{short_name}"
-        family_type = CounterMetricFamily if name.endswith("_total") else GaugeMetricFamily
-        if isinstance(value, DurationHistogram):
-            yield HistogramMetricFamily(
-                name, description, value.list_buckets(), value.total_seconds
-            )
-        elif isinstance(value, Mapping):
-            family = family_type(name, description, labels=[label])
-            for label_value, count in sorted(value.items()):
-                family.add_metric([label_value], count)
-            yield family
-        else:
-            yield family_type(name, description, value=value)
+    name, description, value = f"{prefix}_{metric.name}", metric.description, metric.value
+    if isinstance(value, DurationHistogram):
+        return HistogramMetricFamily(name, description, value.list_buckets(), value.total_seconds)
+    family_type = CounterMetricFamily if name.endswith("_total") else GaugeMetricFamily
+    if not isinstance(value, Mapping):
+        return family_type(name, description, value=value)
+    family = family_type(name, description, labels=[metric.label])
+    for label_value, count in sorted(value.items()):
+        family.add_metric([label_value], count)
+    return family
 
 
 def collect_families(prefix: str, metrics: Iterable[Metric]) -> list["MetricFamily"]:

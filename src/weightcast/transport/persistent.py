@@ -9,7 +9,15 @@ from typing import Self
 import msgspec
 
 from weightcast.config import ClusterConfig
-from weightcast.errors import AuthenticationError, ConnectionFailedError, WeightcastError
+from weightcast.errors import (
+    ArchiveTakenOverError,
+    AuthenticationError,
+    ConnectionFailedError,
+    ModelNotFoundError,
+    NotReadyError,
+    WeightcastError,
+)
+from weightcast.system.idle import get_idle_gate
 from weightcast.system.randomness import private_random
 from weightcast.system.runtime import wait_for_event
 from weightcast.system.tasks import create_logged_task
@@ -23,23 +31,44 @@ logger.addHandler(logging.NullHandler())
 
 MIN_REDIAL_DELAY_SECONDS = 0.05
 MAX_REDIAL_DELAY_SECONDS = 1.0
+MAX_ABSENT_MODEL_DELAY_SECONDS = 10.0  # Each attempt costs the peer a handshake.
 
 
 class PersistentConnection:
-    """Create it on a running event loop; it starts to dial in the next iteration."""
+    """Create it on a running event loop; it starts to dial in the next iteration.
+
+    In the context of an IdleGate, it stays closed while the gate's model is unused.
+    """
 
     def __init__(
-        self, address: str, config: ClusterConfig, role: Role, router: Router | None = None
+        self,
+        address: str,
+        config: ClusterConfig,
+        role: Role,
+        router: Router | None = None,
+        is_planner: bool = False,
     ) -> None:
         get_token(config, role)
         if config.tls:
             config.tls.client_context  # noqa: B018  Raises now if the CA file is unreadable.
         self.address = address
+        self._is_planner = is_planner
+        # Waiting for the next dial would not help. Only a host follows the next cluster.
+        self._final_error_types: tuple[type[WeightcastError], ...] = (
+            AuthenticationError,
+            *([ArchiveTakenOverError] if role is Role.PUBLISH else []),
+        )
         self.last_error: WeightcastError | None = None  # Of the last dial, if it failed.
         self._disconnection_seconds = time.monotonic()
         self._connection: Connection | None = None
         self._connect_callbacks: list[Callable[[Connection], object]] = []
         self._dial_finished = asyncio.Event()
+        self._dial_count = self._failed_dial_count = 0  # As of the last start, and failure.
+        self._dial_requested = asyncio.Event()
+        self._idle_gate = get_idle_gate()
+        if self._idle_gate is not None:
+            self._idle_gate.disconnect_callbacks.add(self._disconnect)
+            self._idle_gate.resume()
         self._task = create_logged_task(self._dial_forever(config, role, router))
 
     @property
@@ -59,9 +88,17 @@ class PersistentConnection:
             callback(self.connection)
 
     async def wait_connected(self, timeout_seconds: float) -> Connection:
-        deadline = time.monotonic() + timeout_seconds
+        """Raises ModelNotFoundError only from a dial that has started during the call."""
+        deadline, earlier_dial_count = time.monotonic() + timeout_seconds, self._dial_count
+        if self.connection is None and isinstance(self.last_error, NotReadyError):
+            self._dial_requested.set()  # The origin was opening the model.
         while self.connection is None:
-            if isinstance(self.last_error, AuthenticationError):
+            # An origin's peers may learn of a new model later than it does.
+            if isinstance(self.last_error, ModelNotFoundError) and self._idle_gate is None:
+                if self._failed_dial_count > earlier_dial_count:
+                    raise ModelNotFoundError(str(self.last_error))
+                self._dial_requested.set()
+            if isinstance(self.last_error, self._final_error_types):
                 raise type(self.last_error)(str(self.last_error))
             if not await wait_for_event(self._dial_finished, deadline - time.monotonic()):
                 raise ConnectionFailedError(
@@ -85,11 +122,16 @@ class PersistentConnection:
 
     def close(self) -> None:
         self._task.cancel()
+        if self._idle_gate is not None:
+            self._idle_gate.disconnect_callbacks.discard(self._disconnect)
+        self._disconnect()
+
+    def _disconnect(self) -> None:
         if self.connection is not None:
             self.connection.close()
 
     def _record_error(self, error: Exception) -> None:
-        is_routine = type(error) is ConnectionFailedError
+        is_routine = type(error) in (ConnectionFailedError, ModelNotFoundError, NotReadyError)
         if not isinstance(error, WeightcastError):
             error = ConnectionFailedError(f"cannot connect to {self.address}: {error!r}")
         if str(error) != str(self.last_error):
@@ -100,11 +142,17 @@ class PersistentConnection:
     async def _dial_forever(self, config: ClusterConfig, role: Role, router: Router | None) -> None:
         delay_seconds = MIN_REDIAL_DELAY_SECONDS
         while True:
+            if (gate := self._idle_gate) is not None and not gate.connecting.is_set():
+                await gate.connecting.wait()
+                delay_seconds = MIN_REDIAL_DELAY_SECONDS
+            self._dial_requested.clear()
+            self._dial_count += 1
             try:
-                self._connection = await dial(self.address, config, role, router)
+                self._connection = await dial(self.address, config, role, router, self._is_planner)
                 self.last_error = None
             except Exception as error:
                 self._record_error(error)
+                self._failed_dial_count = self._dial_count
             self._dial_finished.set()
             self._dial_finished = asyncio.Event()
             if (connection := self.connection) is not None:
@@ -117,24 +165,39 @@ class PersistentConnection:
                     logger.exception("connect callback failed: address=%s", self.address)
                     self._record_error(error)
                     connection.close()
+                if gate is not None and not gate.connecting.is_set():
+                    connection.close()
                 connect_time = time.monotonic()
                 await closed.wait()
                 self._disconnection_seconds = time.monotonic()
                 if time.monotonic() - connect_time > MAX_REDIAL_DELAY_SECONDS:
                     delay_seconds = MIN_REDIAL_DELAY_SECONDS
-            await asyncio.sleep(delay_seconds * private_random.uniform(0.5, 1.0))
-            delay_seconds = min(2 * delay_seconds, MAX_REDIAL_DELAY_SECONDS)
+            seconds = delay_seconds * private_random.uniform(0.5, 1.0)
+            is_model_absent = isinstance(self.last_error, ModelNotFoundError)
+            max_seconds = (
+                MAX_ABSENT_MODEL_DELAY_SECONDS if is_model_absent else MAX_REDIAL_DELAY_SECONDS
+            )
+            is_requested = await wait_for_event(self._dial_requested, min(seconds, max_seconds))
+            delay_seconds = (
+                MIN_REDIAL_DELAY_SECONDS if is_requested else min(2 * delay_seconds, max_seconds)
+            )
 
 
 class OriginConnections:
     """One PersistentConnection per origin, in the order of `config.origins`."""
 
-    def __init__(self, config: ClusterConfig, role: Role, router: Router | None = None) -> None:
+    def __init__(
+        self,
+        config: ClusterConfig,
+        role: Role,
+        router: Router | None = None,
+        is_planner: bool = False,
+    ) -> None:
         self.config = config
         self.role = role
         self.router = router or Router()
         self._connections = [
-            PersistentConnection(address, config, role, self.router)
+            PersistentConnection(address, config, role, self.router, is_planner)
             for address in config.require_origins()
         ]
 
@@ -146,6 +209,10 @@ class OriginConnections:
 
     def __getitem__(self, index: int) -> PersistentConnection:
         return self._connections[index]
+
+    def dial_planners(self) -> "OriginConnections":
+        """Return new connections to the planners of the same origins. The caller closes them."""
+        return OriginConnections(self.config, self.role, is_planner=True)
 
     def close(self) -> None:
         for connection in self._connections:

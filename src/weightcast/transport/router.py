@@ -2,15 +2,16 @@
 
 from collections.abc import Awaitable, Callable
 from enum import StrEnum
-from typing import TYPE_CHECKING, Any, NamedTuple, TypeVar
+from typing import Any, NamedTuple, TypeVar
 
 import msgspec
 
-if TYPE_CHECKING:
-    from weightcast.transport.connection import Connection
+from weightcast.system.idle import IdleGate
+from weightcast.transport.fan_out import FanOut
 
 MessageT = TypeVar("MessageT", bound=msgspec.Struct)
 Reply = msgspec.Struct | None
+Handler = Callable[[Any, MessageT], Reply | Awaitable[Reply]]  # It gets the Connection first.
 
 
 class Role(StrEnum):
@@ -26,19 +27,18 @@ _ROLES = list(Role)
 
 class Route(NamedTuple):
     decoder: msgspec.msgpack.Decoder[Any]
-    handler: Callable[["Connection", Any], Reply | Awaitable[Reply]]
+    handler: Handler[Any]
     permitted_roles: tuple[Role, ...]
 
 
 class Router:
     def __init__(self) -> None:
         self.routes: dict[str, Route] = {}
+        self.fan_out = FanOut()  # For the notices to the connections that it serves.
+        self.idle_gate: IdleGate | None = None  # Handlers run in its context, and resume it.
 
     def add(
-        self,
-        message_type: type[MessageT],
-        handler: Callable[["Connection", MessageT], Reply | Awaitable[Reply]],
-        role: Role = Role.FLEET,
+        self, message_type: type[MessageT], handler: Handler[MessageT], role: Role = Role.FLEET
     ) -> None:
         """Register `handler`. Synchronous handlers run in the order that messages arrive."""
         name = message_type.__name__

@@ -1,26 +1,30 @@
 """One listening port for control connections, bulk sockets, and health and metrics requests."""
 
 import asyncio
+import copy
+import functools
 import hmac
 import logging
 import os
 import socket
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from contextlib import AsyncExitStack
 from http import HTTPStatus
 from typing import NamedTuple, Self
 
-from weightcast.config import ClusterConfig
+from weightcast.config import ClusterConfig, check_model_name
 from weightcast.errors import (
     AuthenticationError,
     ConnectionFailedError,
+    ModelNotFoundError,
     ProtocolError,
     ProtocolVersionError,
 )
+from weightcast.system.tasks import start_task
 from weightcast.transport import handshake
 from weightcast.transport.bulk import TICKET_PART_SIZE, BulkTicket
 from weightcast.transport.connection import DIAL_TIMEOUT_SECONDS, Connection, select_cubic
-from weightcast.transport.listener import accept_connections
+from weightcast.transport.listener import accept_connections, open_listener
 from weightcast.transport.router import Reply, Role, Router
 
 logger = logging.getLogger(__name__)
@@ -37,26 +41,65 @@ class HttpResponse(NamedTuple):
 
 
 class Server:
+    """`router` serves the connections to `config.model`."""
+
     def __init__(self, config: ClusterConfig, listen_address: str, router: Router) -> None:
         config.require_secret("fleet_token")
         self.config = config
         self.address = listen_address
         self.router = router
-        self.http_routes: dict[str, Callable[[], HttpResponse]] = {}  # GET, by path.
+        # GET, by path.
+        self.http_routes: dict[str, Callable[[], HttpResponse | Awaitable[HttpResponse]]] = {}
         self.connections: set[Connection] = set()
+        # Called with an authenticated peer's unknown model. It may call `add_model`, or raise.
+        self.handle_unknown_model: Callable[[str], object] = lambda model: None
+        # Takes ownership of a socket that began with PLANNER_MARKER, and gets the peer's address.
+        self.handle_planner_socket: Callable[[socket.socket, str], object] | None = None
+        self._routers = {config.model: router}
         self._tls_context = config.tls.server_context if config.tls else None
         self._bulk_waiters: dict[bytes, asyncio.Future[socket.socket]] = {}
         self._exit_stack = AsyncExitStack()
 
     async def __aenter__(self) -> Self:
-        listener = accept_connections(self.address, self._route_socket)
-        select_cubic(await self._exit_stack.enter_async_context(listener))
+        listener = open_listener(self.address, self.config)
+        acceptor = accept_connections(self.address, self.route_socket, listener)
+        select_cubic(await self._exit_stack.enter_async_context(acceptor))
         return self
 
     async def __aexit__(self, *exception_info: object) -> None:
         await self._exit_stack.aclose()
+        self.close_connections()
+
+    def close_connections(self) -> None:
         for connection in list(self.connections):
             connection.close()
+
+    def add_model(self, model: str) -> Self:
+        """Return a view of this server with the `config` and a new `router` of `model`.
+
+        It shares the port, so do not enter it. Add its routes before the next `await`.
+        """
+        assert model not in self._routers, f"{model=} already has a router"
+        view = copy.copy(self)
+        view.config = self.config.select_model(model)
+        view.router = self._routers[model] = Router()
+        return view
+
+    def remove_model(self, model: str) -> None:
+        """Refuse `model` from now on, and close its connections."""
+        router = self._routers.pop(model)
+        for connection in [c for c in self.connections if c.router is router]:
+            connection.close()
+
+    def has_model(self, model: str) -> bool:
+        return model in self._routers
+
+    def find_router(self, model: str) -> Router:
+        if model not in self._routers:
+            self.handle_unknown_model(check_model_name(model))
+        if model not in self._routers:
+            raise ModelNotFoundError(f"{self.address} has no model {model!r}")
+        return self._routers[model]
 
     def issue_bulk_ticket(self) -> tuple[BulkTicket, asyncio.Future[socket.socket]]:
         """Return a single-use ticket, and the future socket of whoever presents its ID in time."""
@@ -67,7 +110,8 @@ class Server:
         loop.call_later(DIAL_TIMEOUT_SECONDS, future.cancel)
         return ticket, future
 
-    async def _route_socket(self, accepted_socket: socket.socket, peer: str) -> None:
+    async def route_socket(self, accepted_socket: socket.socket, peer: str) -> None:
+        """Take ownership of a non-blocking socket from which nothing has been read."""
         loop = asyncio.get_running_loop()
         is_handed_over = False
         try:
@@ -75,6 +119,10 @@ class Server:
                 marker = await _peek_byte(accepted_socket)
                 if marker == handshake.BULK_MARKER:
                     is_handed_over = await self._route_bulk_socket(accepted_socket)
+                elif marker == handshake.PLANNER_MARKER and self.handle_planner_socket:
+                    accepted_socket.recv(1)
+                    self.handle_planner_socket(accepted_socket, peer)
+                    is_handed_over = True
                 elif marker == _TLS_RECORD_MARKER and self._tls_context is None:
                     await loop.sock_recv(accepted_socket, MAX_HTTP_REQUEST_SIZE)
                     await loop.sock_sendall(accepted_socket, _TLS_HANDSHAKE_FAILURE_ALERT)
@@ -148,8 +196,13 @@ class _AcceptedConnection(Connection):
             self._http_request += data
             if len(self._http_request) > MAX_HTTP_REQUEST_SIZE:
                 self.close()
-            elif b"\r\n\r\n" in self._http_request:
-                self._answer_http_request()
+            elif b"\r\n\r\n" in self._http_request and not self._handler_tasks:
+                start_task(self._handler_tasks, self._answer_http_request())
+
+    def eof_received(self) -> bool:
+        """An HTTP client may close its side before the response. TLS has no such state."""
+        is_answering = bool(self._http_request and self._handler_tasks)
+        return is_answering and self.transport.get_extra_info("sslcontext") is None
 
     def _send_reply(self, call_id: int, reply: Reply) -> None:
         super()._send_reply(call_id, reply)
@@ -158,7 +211,7 @@ class _AcceptedConnection(Connection):
             self.encoder.set_key(self._next_encoder_key)
             self._next_encoder_key = None
 
-    def _answer_http_request(self) -> None:
+    async def _answer_http_request(self) -> None:
         method, _, remainder = self._http_request.decode("latin-1").partition(" ")
         route = self._server.http_routes.get(remainder.partition(" ")[0].partition("?")[0])
         if self._lacks_tls:
@@ -166,13 +219,15 @@ class _AcceptedConnection(Connection):
         elif method != "GET" or route is None:
             response = HttpResponse(404, "text/plain", b"not found\n")
         else:
-            response = route()
+            result = route()
+            response = result if isinstance(result, HttpResponse) else await result
         head = (
             f"HTTP/1.1 {response.status} {HTTPStatus(response.status).phrase}\r\n"
             f"Content-Type: {response.content_type}\r\nContent-Length: {len(response.body)}\r\n"
             "Connection: close\r\n\r\n"
         )
-        self.transport.write(head.encode() + response.body)
+        if not self.transport.is_closing():
+            self.transport.write(head.encode() + response.body)
         self.close()
 
     def answer_hello(self, hello: handshake.Hello) -> handshake.Challenge:
@@ -180,7 +235,8 @@ class _AcceptedConnection(Connection):
         if hello.protocol_version != handshake.PROTOCOL_VERSION:
             raise ProtocolVersionError(
                 f"{server.address} uses protocol_version={handshake.PROTOCOL_VERSION} and refuses "
-                f"protocol_version={hello.protocol_version}; run the same release on both"
+                f"protocol_version={hello.protocol_version}; run the same release on both. "
+                "`weightcast --version` prints a build's protocol versions"
             )
         if self._lacks_tls:
             raise AuthenticationError(f"{server.address} requires TLS; set WEIGHTCAST_TLS_CA_FILE")
@@ -194,23 +250,30 @@ class _AcceptedConnection(Connection):
             raise ProtocolError("a proof must follow a hello")
         (hello, challenge), self._exchange = self._exchange, None
         token = handshake.get_token(self._server.config, hello.role)
-        expected_proof = handshake.derive_key(token, hello, challenge, "client proof")
+        derive_key = functools.partial(
+            handshake.derive_key, token, hello, challenge, model=proof.model
+        )
         loop = asyncio.get_running_loop()
-        if not hmac.compare_digest(proof.value, expected_proof):
+        if not hmac.compare_digest(proof.value, derive_key("client proof")):
             self.router = Router()  # One attempt per connection.
             loop.call_soon(self.close)
             raise AuthenticationError(
                 f"{self._server.address} rejected the {hello.role} token: "
                 f"WEIGHTCAST_{hello.role.upper()}_TOKEN differs between the two processes"
             )
+        self.router = self._server.find_router(proof.model)
+        self.role, self.model = hello.role, proof.model
+        self.is_background = proof.is_background
+        if (gate := self.router.idle_gate) is not None and not self.is_background:
+            gate.add_client(self)
+            self.add_close_callback(lambda: gate.remove_client(self))
         self._handshake_timer.cancel()
-        self.role, self.router = hello.role, self._server.router
-        self.decoder.set_key(handshake.derive_key(token, hello, challenge, "client frames"))
+        self.decoder.set_key(derive_key("client frames"))
         # The reply below is the last frame under the handshake key.
-        self._next_encoder_key = handshake.derive_key(token, hello, challenge, "server frames")
-        return handshake.Proof(handshake.derive_key(token, hello, challenge, "server proof"))
+        self._next_encoder_key = derive_key("server frames")
+        return handshake.Proof(derive_key("server proof"), proof.model)
 
 
 _HANDSHAKE_ROUTER = Router()
-_HANDSHAKE_ROUTER.add(handshake.Hello, _AcceptedConnection.answer_hello, Role.ANONYMOUS)  # type: ignore[arg-type]
-_HANDSHAKE_ROUTER.add(handshake.Proof, _AcceptedConnection.answer_proof, Role.ANONYMOUS)  # type: ignore[arg-type]
+_HANDSHAKE_ROUTER.add(handshake.Hello, _AcceptedConnection.answer_hello, Role.ANONYMOUS)
+_HANDSHAKE_ROUTER.add(handshake.Proof, _AcceptedConnection.answer_proof, Role.ANONYMOUS)

@@ -16,7 +16,7 @@ import msgspec
 from aiohttp import ClientWebSocketResponse, WSMsgType, web
 from blake3 import blake3
 
-from weightcast.config import MIB, ClusterConfig, parse_address
+from weightcast.config import DEFAULT_MODEL, MIB, ClusterConfig, parse_address
 from weightcast.errors import (
     AuthenticationError,
     ConnectionFailedError,
@@ -24,11 +24,12 @@ from weightcast.errors import (
     ProtocolError,
     ProtocolVersionError,
 )
+from weightcast.transport.plaintext import check_peer_host
 
 logger = logging.getLogger(__name__)
 
 PROTOCOL_HEADER = "X-Weightcast-Link-Protocol"
-PROTOCOL_VERSION = "4"
+PROTOCOL_VERSION = "5"
 MAX_FRAME_BYTES = 96 * MIB  # Over the largest single message that the request limits allow.
 HANDSHAKE_TIMEOUT_SECONDS = 10.0
 DIALER_TIMEOUT_SECONDS = 60.0  # A live gateway pings four times as often.
@@ -143,13 +144,19 @@ class LinkCredentials:
         return hmac.digest(self._key, transcript, "sha256")
 
 
+def format_link_path(path: str, model: str) -> str:
+    return path if model == DEFAULT_MODEL else f"{path}/{model}"
+
+
 @contextlib.asynccontextmanager
 async def dial_link(
     session: aiohttp.ClientSession, config: ClusterConfig, address: str, path: str
 ) -> AsyncIterator[LinkChannel]:
-    """The caller limits the time. Raises one of CONNECTION_ERRORS."""
+    """Reach `config.model`. The caller limits the time. Raises one of CONNECTION_ERRORS."""
+    path = format_link_path(path, config.model)
     credentials = LinkCredentials(config)
     host, port = parse_address(address)
+    await check_peer_host(config, address, host)
     authority = f"[{host}]:{port}" if ":" in host else f"{host}:{port}"
     try:
         socket = await session.ws_connect(
@@ -169,9 +176,12 @@ async def dial_link(
         if error.headers and (peer_version := error.headers.get(PROTOCOL_HEADER)):
             raise ProtocolVersionError(
                 f"it uses link protocol_version={peer_version} and refuses "
-                f"protocol_version={PROTOCOL_VERSION}; run the same release on both"
+                f"protocol_version={PROTOCOL_VERSION}; run the same release on both. "
+                "`weightcast --version` prints a build's protocol versions"
             ) from error
-        raise ProtocolError(f"it answered with status {error.status}; is it a worker?") from error
+        raise ProtocolError(
+            f"it answered with status {error.status}; is it a worker of model {config.model!r}?"
+        ) from error
     try:
         yield await credentials.authenticate(socket, is_server=False)
     finally:

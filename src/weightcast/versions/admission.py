@@ -49,6 +49,10 @@ class AdmissionRecord(msgspec.Struct, frozen=True, array_like=True):
     progress_boot_seconds: int = 0  # When an update last progressed. Set only for a member.
     clock_offsets: dict[bytes, float] = {}  # A majority of origins' clocks minus this host's.
     is_generation_disabled: bool = False  # Until the next lease, `revoke` ignores this host.
+    # No group with this host as a member has admitted a newer version. 0 while that is unknown.
+    floor_version: int = 0
+    has_named_models: bool = False  # Then no other name stands for the default model.
+    own_engine_count: int = 0  # The next agent waits for their reports before its first heartbeat.
 
     def get_refusal_code(self, now_boot_seconds: float) -> str:
         """Return why the host refuses new requests, or an empty string if it admits them."""

@@ -2,6 +2,7 @@
 
     admission            the admission record
     agent.sock           change notices to workers, load reports from them
+    changes.sock         where two versions differ, for engines that patch their memory
     fallback-ADDRESS     the version that a worker serves while a newer one fails to load
     slots/ID/            a spare or downloading slot, which no worker opens
     versions/VERSION/    a committed slot:
@@ -27,11 +28,12 @@ from weightcast.format.partition import WHOLE_VERSION, Partition
 from weightcast.log.entry import LogEntry
 
 # Of ADMISSION_FILE and the messages on SOCKET_FILE. A worker with another one admits nothing.
-LAYOUT_FORMAT_VERSION = 2
+LAYOUT_FORMAT_VERSION = 3
 _RECORD_FORMAT_VERSION = 1  # Of a slot, which an agent keeps across an upgrade.
 
 ADMISSION_FILE = "admission"
 SOCKET_FILE = "agent.sock"
+CHANGES_SOCKET_FILE = "changes.sock"
 SLOTS_DIRECTORY = "slots"
 VERSIONS_DIRECTORY = "versions"
 FILES_DIRECTORY = "files"

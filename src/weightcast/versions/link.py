@@ -1,7 +1,8 @@
 """The Unix socket between an agent and its workers. Safety never depends on its messages.
 
 The agent sends its `agent_id` on connection and after each change to the shared files, which the
-worker then reads itself. For an engine that holds one version, a NUL and an `EngineNotice` follow.
+worker then reads itself. After a `WorkerState` or `version_requests`, a NUL and an `EngineNotice`
+follow.
 A worker sends `WorkerReport`s. Each message replaces the previous one.
 A worker repeats an unchanged report every second, so that the agent notices when it hangs.
 """
@@ -26,7 +27,7 @@ from weightcast.config import KIB
 from weightcast.errors import ErrorCode
 from weightcast.log.lease_table import exceeds_lag
 from weightcast.versions.layout import SOCKET_FILE
-from weightcast.versions.state import EngineAssignment, WorkerState
+from weightcast.versions.state import OwnEngineState, WorkerState, WorkerTarget
 
 logger = logging.getLogger(__name__)
 
@@ -35,6 +36,7 @@ REPORT_INTERVAL_SECONDS = 0.25
 _RECONNECT_INTERVAL_SECONDS = 0.05
 _KEEPALIVE_SECONDS = 1.0
 MAX_MISSED_KEEPALIVE_COUNT = 5
+MAX_VERSION_REQUEST_COUNT = 8  # Of one process at a time. Their replies fit in one message.
 
 
 class WorkerReport(msgspec.Struct, frozen=True, array_like=True):
@@ -49,6 +51,18 @@ class WorkerReport(msgspec.Struct, frozen=True, array_like=True):
     # Of a process with a `listen_address`: after this long without a report, it hangs. 0 is never.
     silence_timeout_seconds: float = 0.0
     waiting_version: int = 0  # The oldest current version whose pin waits for other hosts; or 0.
+    # Without a `state`: the versions that it has copied, and serves even after their eviction.
+    copied_versions: tuple[int, ...] = ()
+    floor_version: int = 0  # Of a member: its leader admits none above the record's floor.
+    own_engine: OwnEngineState | None = None
+    # Of `pin_old_version`: the versions and tags that it waits for, by a random ID, and its pins.
+    version_requests: dict[int, int | str] = {}
+    retained_versions: tuple[int, ...] = ()
+
+    @property
+    def needs_link_keepalive(self) -> bool:
+        """A user's process has no loop that repeats its report, unless it is part of a replica."""
+        return bool(self.own_engine or self.version_requests) and not self.listen_address
 
     def get_needed_versions(self, head_version: int) -> set[int]:
         """Return the versions on which the process admits now, or will once it has loaded."""
@@ -61,25 +75,31 @@ class WorkerReport(msgspec.Struct, frozen=True, array_like=True):
         return (versions | {self.lease_version, self.waiting_version}) - {0}
 
 
+class VersionReply(msgspec.Struct, frozen=True, array_like=True):
+    version: int = 0  # 0 until the log has confirmed the number, or resolved the tag.
+    cause: str = ""  # Why it cannot be pinned now.
+    is_final: bool = False  # Waiting would not help.
+
+
 class EngineNotice(msgspec.Struct, frozen=True, array_like=True):
     head_version: int = 0  # It starts the worker's reload deadline before the host has the version.
-    assignment: EngineAssignment | None = None  # None until a planner knows the worker.
-    loadable_version: int = 0
+    target: WorkerTarget = WorkerTarget()
+    replies: dict[int, VersionReply] = {}  # By request ID.
 
 
 @dataclass
 class EngineNotices:
     head_version: int = 0
-    assignments: Mapping[str, EngineAssignment] = field(default_factory=dict)  # By worker address.
-    loadable_version: int = 0
+    targets: Mapping[str, WorkerTarget] = field(default_factory=dict)  # By worker address.
+    replies: Mapping[int, VersionReply] = field(default_factory=dict)
 
 
 @contextlib.contextmanager
-def _open_socket_path(directory: Path) -> Iterator[str]:
+def open_socket_path(directory: Path, name: str = SOCKET_FILE) -> Iterator[str]:
     """Yield a path of the socket that fits in `sun_path`, however long `directory` is."""
     descriptor = os.open(directory, os.O_PATH | os.O_DIRECTORY)
     try:
-        yield f"/proc/self/fd/{descriptor}/{SOCKET_FILE}"
+        yield f"/proc/self/fd/{descriptor}/{name}"
     finally:
         os.close(descriptor)
 
@@ -127,6 +147,11 @@ class LinkServer:
         for connection in self.reports:
             self._send_notice(connection)
 
+    def notify_requesters(self) -> None:
+        for connection, report in self.reports.items():
+            if report.version_requests:
+                self._send_notice(connection)
+
     def close(self) -> None:
         self._timer.cancel()
         for connection in (self._listener, *self.reports):
@@ -138,7 +163,7 @@ class LinkServer:
     def _open_listener(self) -> socket.socket:
         self._socket_path.unlink(missing_ok=True)
         listener = _create_socket()
-        with _open_socket_path(self._socket_path.parent) as path:
+        with open_socket_path(self._socket_path.parent) as path:
             listener.bind(path)
         listener.listen(socket.SOMAXCONN)
         self._loop.add_reader(listener, self._accept_worker)
@@ -154,12 +179,15 @@ class LinkServer:
             self._send_notice(connection)
 
     def _encode_notice(self, connection: socket.socket) -> bytes:
-        state, notices = self.reports[connection].state, self._engine_notices
-        if state is None or not state.is_single_version:
+        report, notices = self.reports[connection], self._engine_notices
+        if report.state is not None:
+            target = notices.targets.get(report.state.address, WorkerTarget())
+            notice = EngineNotice(notices.head_version, target)
+        elif requests := report.version_requests:
+            request_ids = requests.keys() & notices.replies.keys()
+            notice = EngineNotice(replies={key: notices.replies[key] for key in request_ids})
+        else:
             return self._notice
-        notice = EngineNotice(
-            notices.head_version, notices.assignments.get(state.address), notices.loadable_version
-        )
         return self._notice + b"\0" + msgspec.msgpack.encode(notice)
 
     def _send_notice(self, connection: socket.socket) -> None:
@@ -180,8 +208,16 @@ class LinkServer:
                     report, listen_address="", linked_leader_address="", silence_timeout_seconds=0.0
                 )
                 self._on_report()
+            seconds = MAX_MISSED_KEEPALIVE_COUNT * _KEEPALIVE_SECONDS
+            if missed_count == MAX_MISSED_KEEPALIVE_COUNT + 1 and report.state is None:
+                self.reports[connection] = replace(
+                    self.reports[connection],
+                    own_engine=report.own_engine and report.own_engine.mark_silent(seconds),
+                    version_requests={},
+                )
+                if self.reports[connection] != report:
+                    self._on_report()
             if is_silent and report.state and report.state.refusal_code != ErrorCode.WORKER_LOST:
-                seconds = MAX_MISSED_KEEPALIVE_COUNT * _KEEPALIVE_SECONDS
                 cause = f"the worker has not reported for {seconds:g} s: it is paused or hangs"
                 state = replace(
                     report.state, refusal_code=ErrorCode.WORKER_LOST, engine_error=cause
@@ -250,7 +286,7 @@ class LinkClient:
             self._send_changed_report()
 
     def _send_changed_report(self) -> None:
-        """A failed send is retried later. The link's own thread sends no keepalive."""
+        """A failed send is retried later. It sends no keepalive."""
         with self._lock, contextlib.suppress(OSError):
             if self._connection and (report := self._create_report()) != self._sent_report:
                 self._connection.send(msgspec.msgpack.encode(report), socket.MSG_NOSIGNAL)
@@ -279,7 +315,7 @@ class LinkClient:
 
     def _run_connection(self) -> None:
         with _create_socket() as connection:
-            with _open_socket_path(self._directory) as path:
+            with open_socket_path(self._directory) as path:
                 connection.connect(path)
             self._connection, self._sent_report, self.last_error = connection, None, ""
             try:
@@ -307,4 +343,7 @@ class LinkClient:
                     logger.exception("version callback failed directory=%s", self._directory)
             if time.monotonic() >= report_seconds:
                 report_seconds = time.monotonic() + REPORT_INTERVAL_SECONDS / 2
-                self._send_changed_report()
+                if (report := self._sent_report) is not None and report.needs_link_keepalive:
+                    self.send_report()
+                else:
+                    self._send_changed_report()

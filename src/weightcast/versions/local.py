@@ -3,7 +3,9 @@
 import logging
 import math
 import os
+import secrets
 import threading
+import time
 from collections import Counter
 from collections.abc import Callable
 from pathlib import Path
@@ -11,30 +13,75 @@ from typing import Self, TypeVar
 
 from msgspec.structs import replace
 
+from weightcast.config import DEFAULT_MODEL, get_model_directory
 from weightcast.errors import (
     ConfigurationError,
     ErrorCode,
     OperationTimeoutError,
     RequestRefusedError,
+    VersionRevokedError,
+    VersionUnavailableError,
 )
+from weightcast.log.registry import check_tag_name
 from weightcast.system.runtime import get_boot_seconds
 from weightcast.versions.admission import AdmissionRecord, read_admission_record
 from weightcast.versions.fork_registry import resettable_instances
 from weightcast.versions.layout import VERSIONS_DIRECTORY
-from weightcast.versions.link import EngineNotice, LinkClient, WorkerReport
+from weightcast.versions.link import (
+    MAX_VERSION_REQUEST_COUNT,
+    REPORT_INTERVAL_SECONDS,
+    EngineNotice,
+    LinkClient,
+    VersionReply,
+    WorkerReport,
+)
 from weightcast.versions.pin import Eviction, VersionPin
 from weightcast.versions.revocation_check import RevocationCheck
-from weightcast.versions.state import WorkerState
+from weightcast.versions.state import OwnEngineState, WorkerState, truncate_cause
 
 logger = logging.getLogger(__name__)
 
 _ADMISSION_ATTEMPT_COUNT = 4  # An attempt fails if a version is activated during it.
+_MAX_VERSION = 2**63 - 1
+MAX_NAME_LENGTH = 64
 
 PinT = TypeVar("PinT", bound=VersionPin)
 
 
+def wait_for_admission(
+    condition: threading.Condition,
+    get_version: Callable[[], int],
+    min_version: int,
+    timeout_seconds: float,
+) -> int:
+    """Return `get_version()` once that raises no RequestRefusedError, and reaches `min_version`."""
+    cause = ""
+
+    def find_version() -> int:
+        nonlocal cause
+        try:
+            version = get_version()
+        except RequestRefusedError as error:
+            cause = str(error)
+            return 0
+        cause = f"current_version={version}"
+        return version if version >= min_version else 0
+
+    with condition:
+        if version := condition.wait_for(find_version, timeout_seconds):
+            return version
+    raise OperationTimeoutError(f"no {min_version=} within {timeout_seconds=}: {cause}")
+
+
+def _check_version_number(version: object, min_version: int) -> None:
+    if type(version) is not int or not min_version <= version <= _MAX_VERSION:
+        raise ConfigurationError(
+            f"{version=!r:.200} is not an int from {min_version} to {_MAX_VERSION}"
+        )
+
+
 class LocalVersions:
-    """Pins versions in the data directory of this host's agent. Thread-safe.
+    """Pins versions of `model` in the data directory of this host's agent. Thread-safe.
 
         with weightcast.LocalVersions("/dev/shm/weightcast") as versions:
             versions.wait_for_version()
@@ -42,13 +89,20 @@ class LocalVersions:
                 output = generate(pin.load_tensors(), prompt)
 
     The agent may start later and may restart. Callbacks run on a background thread and must return
-    quickly.
+    quickly. `name` identifies a process that reports its loads in `weightcast status`.
     """
 
     _pins_check_revocations = True
 
-    def __init__(self, agent_directory: str | os.PathLike[str]) -> None:
-        self._directory = Path(agent_directory).absolute()
+    def __init__(
+        self, agent_directory: str | os.PathLike[str], *, model: str = DEFAULT_MODEL, name: str = ""
+    ) -> None:
+        if not (isinstance(name, str) and name.isprintable() and len(name) <= MAX_NAME_LENGTH):
+            raise ConfigurationError(
+                f"{name=!r:.200} is not a string of at most {MAX_NAME_LENGTH} printable characters"
+            )
+        self._name = name
+        self._directory = get_model_directory(Path(agent_directory).absolute(), model)
         self._condition = threading.Condition()
         self.revocations = RevocationCheck(self._directory)
         self._pins: dict[VersionPin, Eviction | None] = {}  # With the last eviction announced.
@@ -58,8 +112,13 @@ class LocalVersions:
         self._sequence_number = 0
         self._format_error = ""  # Set while the directory belongs to an incompatible release.
         self._highest_admitted_version = 0
+        self.has_named_models = False  # As in the last admission record with a lease.
         self._announced_copy = (0, 0)  # The version and its `current_copy_id`.
         self._worker_report = WorkerReport()
+        self._own_engine: OwnEngineState | None = None
+        self._report_validity = (0.0, math.inf)  # The time of the last report, and `valid_seconds`.
+        self._version_requests: dict[int, int | str] = {}
+        self._is_closed = False
         self._change_callbacks: list[Callable[[], object]] = []
         self._activation_callbacks: list[Callable[[int], object]] = []
         self._eviction_callbacks: list[Callable[[Eviction], object]] = []
@@ -78,7 +137,7 @@ class LocalVersions:
         resettable_instances.discard(self)
         self._link.close()
         with self._condition:
-            self._agent_id = ""
+            self._agent_id, self._is_closed = "", True
             pins = list(self._pins)
         for pin in pins:
             pin.release()
@@ -101,22 +160,9 @@ class LocalVersions:
 
     def wait_for_version(self, min_version: int = 1, timeout_seconds: float = 60.0) -> int:
         """Return the current version once it is at least `min_version` and admits requests."""
-        cause = ""
-
-        def get_version() -> int:
-            nonlocal cause
-            try:
-                version = self.get_current_version()
-            except RequestRefusedError as error:
-                cause = str(error)
-                return 0
-            cause = f"current_version={version}"
-            return version if version >= min_version else 0
-
-        with self._condition:
-            if version := self._condition.wait_for(get_version, timeout_seconds):
-                return version
-        raise OperationTimeoutError(f"no {min_version=} within {timeout_seconds=}: {cause}")
+        return wait_for_admission(
+            self._condition, self.get_current_version, min_version, timeout_seconds
+        )
 
     def get_current_version(self) -> int:
         """Return the version for new requests, or raise RequestRefusedError with the cause."""
@@ -145,6 +191,82 @@ class LocalVersions:
             pin.release()
             raise
         return pin
+
+    def pin_old_version(
+        self, version: int | str, digest: str | None = None, timeout_seconds: float = 60.0
+    ) -> VersionPin:
+        """Pin a number or a tag. If necessary, the host rebuilds it or reads it from the archive.
+
+        Raises VersionUnavailableError, VersionRevokedError, or OperationTimeoutError with a cause.
+        """
+        if isinstance(version, str):
+            check_tag_name(version)
+        else:
+            _check_version_number(version, 1)
+        if not timeout_seconds >= 0:
+            raise ConfigurationError(f"{timeout_seconds=} is not a number of at least 0")
+        deadline_seconds, request_id = time.monotonic() + timeout_seconds, secrets.randbits(63)
+        try:
+            while True:
+                notice = self._link.engine_notice
+                reply = notice.replies.get(request_id, VersionReply())
+                number = version if isinstance(version, int) else reply.version
+                try:
+                    return self._pin_retained_version(number, digest)
+                except RequestRefusedError as error:
+                    if self._is_closed or error.code == ErrorCode.NOT_REPLICA_LEADER:
+                        raise
+                    # The agent has no cause if only another host of the replica lacks the version.
+                    if reply.version and not reply.cause:
+                        reply = replace(reply, cause=str(error))
+                if reply.is_final:
+                    raise VersionUnavailableError(f"cannot pin {version=}: {reply.cause}")
+                if (remaining_seconds := deadline_seconds - time.monotonic()) <= 0:
+                    cause = self._describe_pin_wait(reply)
+                    raise OperationTimeoutError(
+                        f"cannot pin {version=} within {timeout_seconds=}: {cause}"
+                    )
+                with self._condition:
+                    self._link.start()  # A forked child connects at its first use.
+                    if len(self._version_requests) < MAX_VERSION_REQUEST_COUNT:
+                        # A tag is resolved once, even if the agent restarts.
+                        self._version_requests[request_id] = number or version
+                        self._link.send_report()
+                    if notice is self._link.engine_notice:
+                        self._condition.wait(min(remaining_seconds, REPORT_INTERVAL_SECONDS))
+        finally:
+            self._version_requests.pop(request_id, None)
+            self._link.send_report()
+
+    def report_loaded_version(self, version: int | None, valid_seconds: float = math.inf) -> None:
+        """Count in `wait_for_fleet` and `status` with `version`; 0 is none yet, and None ends it.
+
+        The process counts as hung if it does not report again within `valid_seconds`.
+        """
+        if not valid_seconds > 0:
+            raise ConfigurationError(f"{valid_seconds=} is not a positive number")
+        with self._condition:
+            if version is None:
+                self._own_engine = None
+            else:
+                engine = self._prepare_load_report(version)
+                if version >= engine.error_version:
+                    engine = OwnEngineState(engine.name)
+                self._own_engine = replace(engine, loaded_version=version)
+            self._report_validity = time.monotonic(), valid_seconds
+        self._link.send_report()
+
+    def report_load_failure(self, version: int, cause: str | BaseException) -> None:
+        """`wait_for_fleet` and `status` show `cause` until that or a newer version is reported."""
+        if isinstance(cause, BaseException):
+            cause = f"{type(cause).__name__}: {cause}"
+        error = truncate_cause(f"cannot load {version=}: {cause}")
+        with self._condition:
+            _check_version_number(version, 1)
+            engine = self._prepare_load_report(version)
+            self._own_engine = replace(engine, error=error, error_version=version)
+            self._report_validity = time.monotonic(), self._report_validity[1]
+        self._link.send_report()
 
     def check_admission(self, version: int) -> int:
         """Admit a new request on `version`, which is already pinned, or raise RequestRefusedError.
@@ -177,6 +299,8 @@ class LocalVersions:
             if record.agent_id != self._agent_id or record.sequence_number < self._sequence_number:
                 return AdmissionRecord()
             self._sequence_number = record.sequence_number
+            if record.deadline_boot_seconds:
+                self.has_named_models = record.has_named_models
             if 0 < record.current_version < self._highest_admitted_version:  # A restored log.
                 self._highest_admitted_version = record.current_version
             return record
@@ -197,6 +321,13 @@ class LocalVersions:
         self._worker_report = WorkerReport(lease_version=lease_version, state=state)
         self._link.send_report()
 
+    def report_copies(self, lease_version: int, copied_versions: tuple[int, ...]) -> None:
+        """Like `report_state`. The host checks those versions' slots before it evicts them."""
+        self._worker_report = WorkerReport(
+            lease_version=lease_version, copied_versions=copied_versions
+        )
+        self._link.send_report()
+
     def report_pin(self, version: int) -> None:
         """Tell the agent of a request on `version` before the next periodic report, if needed."""
         self._link.report_pin(version)
@@ -204,9 +335,42 @@ class LocalVersions:
     def _reset_after_fork(self) -> None:
         """The child has no link thread, and the parent reports and releases its own pins."""
         self._condition, self._pins, self._worker_report = threading.Condition(), {}, WorkerReport()
+        self._own_engine, self._version_requests = None, {}
         self.revocations.reset_after_fork()
         self._link.close_after_fork()
         self._link = LinkClient(self._directory, self._handle_notice, self._create_report)
+
+    def _prepare_load_report(self, version: int) -> OwnEngineState:
+        """Return the last report. A training step in place of `version` would always be ready."""
+        _check_version_number(version, 0)
+        if 0 < (current_version := self.read_admission_record().current_version) < version:
+            raise ConfigurationError(
+                f"{version=} is above this host's {current_version=}; pass a pin's `version`"
+            )
+        return self._own_engine or OwnEngineState(self._name or f"pid {os.getpid()}")
+
+    def _pin_retained_version(self, version: int, digest: str | None) -> VersionPin:
+        if self._is_closed:
+            raise RequestRefusedError("this LocalVersions is closed", ErrorCode.NOT_READY)
+        if self.revocations.is_revoked(version):
+            raise VersionRevokedError(f"version {version} has been revoked")
+        pin = self.pin_version(version)
+        try:
+            pin.check_digest(digest)
+        except RequestRefusedError as error:
+            pin.release()
+            raise VersionUnavailableError(str(error)) from None
+        pin.is_retained = True
+        return pin
+
+    def _describe_pin_wait(self, reply: VersionReply) -> str:
+        if reply.cause and not self._link.last_error:
+            return reply.cause
+        try:
+            self._read_admitting_record()
+        except RequestRefusedError as error:
+            return str(error)
+        return self._link.last_error or "the agent has not answered"
 
     def _admit_request(
         self, pin_version: Callable[[int], PinT], deadline_boot_seconds: float = math.inf
@@ -251,10 +415,21 @@ class LocalVersions:
 
     def _create_report(self) -> WorkerReport:
         pin_counts: Counter[int] = Counter()
-        for pin in self._pins.copy():  # Atomic; the link's lock is held, so ours must not be taken.
-            if not pin.is_copied:
-                pin_counts[pin.version] += pin.request_count
-        return replace(self._worker_report, pin_counts=dict(pin_counts))
+        version_requests = self._version_requests.copy()  # First: a pin replaces its request.
+        # The copy is atomic. The link's lock is held, so ours must not be taken.
+        pins = [pin for pin in self._pins.copy() if not pin.is_copied]
+        for pin in pins:
+            pin_counts[pin.version] += pin.request_count
+        engine, (report_seconds, valid_seconds) = self._own_engine, self._report_validity
+        if engine and time.monotonic() - report_seconds > valid_seconds:
+            engine = engine.mark_silent(valid_seconds)
+        return replace(
+            self._worker_report,
+            pin_counts=dict(pin_counts),
+            own_engine=engine,
+            version_requests=version_requests,
+            retained_versions=tuple({pin.version for pin in pins if pin.is_retained}),
+        )
 
     def _handle_notice(self, agent_id: str) -> None:
         with self._condition:

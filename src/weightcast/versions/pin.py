@@ -4,6 +4,7 @@ import contextlib
 import fcntl
 import os
 import threading
+from abc import ABC, abstractmethod
 from collections.abc import Callable
 from pathlib import Path
 from types import TracebackType
@@ -36,13 +37,40 @@ class Eviction(NamedTuple):
         return max(0.0, self.deadline_boot_seconds - get_boot_seconds())
 
 
-class VersionPin:
+class CheckedPin(ABC):
+    """Leaving a `with` block checks the pin, then releases it."""
+
+    @abstractmethod
+    def check(self) -> None: ...
+
+    @abstractmethod
+    def release(self) -> None: ...
+
+    @abstractmethod
+    def _is_held(self) -> bool: ...
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(
+        self,
+        error_type: type[BaseException] | None,
+        error: BaseException | None,
+        traceback: TracebackType | None,
+    ) -> None:
+        try:
+            if self._is_held() and (error is None or isinstance(error, Exception)):
+                self.check()
+        finally:
+            self.release()
+
+
+class VersionPin(CheckedPin):
     """One complete, verified version. Its files and tensors are valid only while the pin is.
 
     The host revokes a pin whose slot it urgently needs, whose files have changed, or whose version
     the log has lost or revoked. A pin also ends if its slot is deleted, because `directory` may
     then name other files. So call `check()` after computing a result and before using it.
-    Leaving a `with` block does that, then releases the pin.
     """
 
     def __init__(
@@ -53,6 +81,7 @@ class VersionPin:
         self.directory = path / layout.FILES_DIRECTORY
         self.request_count = 1  # How many requests the pin stands for; guides retention.
         self.is_copied = False
+        self.is_retained = False  # The host prefers to evict other pinned versions.
         self.revocations: RevocationCheck | None = None
         self._is_detached = False  # The slot was given up, and the pin stands for the copy alone.
         self._is_orphaned = False  # `directory` has ceased to name the pinned slot.
@@ -180,20 +209,8 @@ class VersionPin:
                 self._unlock_slot()
         self._on_release(self)
 
-    def __enter__(self) -> Self:
-        return self
-
-    def __exit__(
-        self,
-        error_type: type[BaseException] | None,
-        error: BaseException | None,
-        traceback: TracebackType | None,
-    ) -> None:
-        try:
-            if self._descriptor >= 0 and (error is None or isinstance(error, Exception)):
-                self.check()
-        finally:
-            self.release()
+    def _is_held(self) -> bool:
+        return self._descriptor >= 0
 
     def _find_revocation(self) -> GenerationError | None:
         return self.revocations.find_error(self.version) if self.revocations else None

@@ -1,10 +1,13 @@
-"""What a host and its workers report about themselves."""
+"""What a host and its workers report about themselves.
+
+Planners and gateways hold these for the whole fleet. They form no cycles, so `gc=False` keeps them
+out of the garbage collector's passes.
+"""
 
 from enum import StrEnum
 
 import msgspec
 
-from weightcast.config import EVALUATION_GRACE_SECONDS
 from weightcast.errors import ErrorCode
 from weightcast.format.partition import WHOLE_VERSION, Partition
 from weightcast.log.lease_table import exceeds_lag
@@ -20,7 +23,7 @@ def truncate_cause(cause: str) -> str:
     return cause.encode(errors="replace").decode()
 
 
-class ResidentVersion(msgspec.Struct, frozen=True, array_like=True):
+class ResidentVersion(msgspec.Struct, frozen=True, array_like=True, gc=False):
     version: int
     pin_count: int = 0  # In-flight requests, summed over the host's responsive workers.
     is_evicting: bool = False
@@ -29,37 +32,55 @@ class ResidentVersion(msgspec.Struct, frozen=True, array_like=True):
     has_silent_pins: bool = False
 
 
-class EngineAction(StrEnum):
-    WAIT = "wait"  # For a permit, once the host has a newer version.
-    RELOAD = "reload"  # The permit to replace `version`.
-    RELEASE = "release"  # The same for a keeper, which has no deadline and so hands off slowly.
-    DRAIN = "drain"  # The same if no worker keeps `version`, so its requests should finish here.
-    RECEIVE = "receive"  # Keep `version`, on which other workers still admit new requests.
-    KEEP = "keep"  # Keep `version`. Gateways send new requests only if no other worker admits.
-    FETCH = "fetch"  # The host downloads the old `version`, which the worker loads next.
-    LOAD = "load"  # Load the old `version`, and keep it.
+class WorkerTarget(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """The allocator's hint: of the versions below `head_version`, load only `old_versions`.
+
+    An engine that holds one version gets at most one. With none, it leaves a version below
+    `head_version` for its host's current one.
+    """
+
+    head_version: int = 0  # The host's current version, as the allocator knew it. 0: no plan.
+    old_versions: tuple[int, ...] = ()
+    handoff_seconds: float = 0.0  # The hand-offs of other versions spread over it, by token count.
+    # No other worker will take the requests of the other versions, so they get the drain time.
+    should_drain: bool = False
+    # The newest that an engine with one version has loaded. A former keeper serves it if the
+    # host's current version fails to load.
+    loadable_version: int = 0
+    # Of `old_versions`: those that it leaves next. Gateways send their hand-offs elsewhere.
+    surplus_versions: tuple[int, ...] = ()
 
 
-class EngineAssignment(msgspec.Struct, frozen=True, array_like=True):
-    """What the planner asks of a worker whose engine holds one version."""
-
-    action: EngineAction = EngineAction.WAIT
-    version: int = 0
-
-    @property
-    def is_permit(self) -> bool:
-        return self.action in (EngineAction.RELOAD, EngineAction.RELEASE, EngineAction.DRAIN)
-
-    @property
-    def kept_version(self) -> int:
-        return 0 if self.is_permit else self.version
-
-    @property
-    def needs_files(self) -> bool:
-        return self.action in (EngineAction.FETCH, EngineAction.LOAD)
+class VersionPhase(StrEnum):
+    LOADING = "loading"
+    LOADED = "loaded"
+    UNLOADING = "unloading"  # It takes no more requests, and its own are being handed off.
 
 
-class WorkerState(msgspec.Struct, frozen=True, array_like=True):
+class VersionLoad(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """One version in a worker's engine, and its requests."""
+
+    version: int
+    # Those for which the version must be kept. That excludes, on an engine with one version, the
+    # direct requests that were admitted after a newer version's publication.
+    request_count: int = 0
+    token_count: int = 0  # Prompt and output tokens that their hand-offs would prefill again.
+    evaluation_count: int = 0  # Of `request_count`: those that named their version.
+    phase: VersionPhase = VersionPhase.LOADED
+    is_pinned_only: bool = False  # It was opened as an old version, and admits no new requests.
+    has_direct_training: bool = False  # Such a request aborts instead of being handed off.
+
+
+class WorkerCounters(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """Totals since the worker started. No decision depends on them."""
+
+    step_count: int = 0
+    completed_count: int = 0
+    handoff_count: int = 0
+    abort_counts: dict[str, int] = {}  # By error code; hand-offs are not included.
+
+
+class WorkerState(msgspec.Struct, frozen=True, array_like=True, gc=False):
     address: str
     active_count: int = 0
     capacity: int = 0
@@ -67,35 +88,23 @@ class WorkerState(msgspec.Struct, frozen=True, array_like=True):
     # The last version on which new requests were admitted; 0 before the first. It trails the
     # host's `current_version` while a slow engine loads, and stays while the worker refuses.
     serving_version: int = 0
-    # Counters since the worker started.
-    step_count: int = 0
-    completed_count: int = 0
-    handoff_count: int = 0
-    abort_counts: dict[str, int] = {}  # By error code; hand-offs are not included.
-    is_single_version: bool = False  # Its engine reloads in place.
     refusal_code: str = ""  # Why new requests are refused, capacity aside; empty if they are not.
+    loads: tuple[VersionLoad, ...] = ()  # One for each version that is open, ascending.
+    kept_version: int = 0  # The old version that an engine with one version has by its target.
+
     # Why the engine is stalled, or failed on a version; empty once that or a newer one is loaded.
     engine_error: str = ""
     error_version: int = 0  # The version on which the engine failed; 0 if there is none.
-    # For new requests, admitted or not; if `is_single_version`, for any request. 0 if none.
-    loading_version: int = 0
-    loaded_version: int = 0  # The newest.
-    # The rest is set only if `is_single_version`.
-    unloading_version: int = 0  # Its requests are being handed off.
-    kept_version: int = 0  # Older than the host's current one, and kept by the planner's choice.
-    failed_version: int = 0  # Of any worker: an old version that it has recently failed to load.
-    copies_weights: bool = False  # A loaded version needs no slot, and its requests no file pin.
-    reload_seconds: float = 0.0  # Expected, for the hand-offs and the load.
-    # Reloads in a row that fit before the worker's deadline; 0 unless it could reload now.
-    remaining_reload_count: int = 0
-    # Of any worker: requests that named their version. 0 for a while after a direct one.
-    evaluation_counts: dict[int, int] = {}
-    # Direct requests that were admitted after a newer version's publication.
-    late_request_count: int = 0
-    # Of any worker: the hash of its `engine_parameters`. Empty until it has opened a version.
-    engine_fingerprint: bytes = b""
     is_engine_unreachable: bool = False  # In every attempt to load `error_version`.
-    drain_timeout_seconds: float = 0.0  # Set with `is_draining`.
+    failed_version: int = 0  # An old version that has recently failed to load twice; or 0.
+
+    max_loaded_versions: int = 0  # 0: only the host's slots limit it.
+    copies_weights: bool = False  # A loaded version needs no slot, and its requests no file pin.
+    engine_fingerprint: bytes = b""  # Of its `engine_parameters`. Empty until it opens a version.
+    load_seconds: float = 0.0  # Expected, of the engine's next load.
+    deadline_seconds: float = 0.0  # From a publish until the worker serves it, unless it keeps one.
+
+    counters: WorkerCounters = WorkerCounters()
 
     @property
     def is_silent(self) -> bool:
@@ -103,14 +112,28 @@ class WorkerState(msgspec.Struct, frozen=True, array_like=True):
         return self.refusal_code == ErrorCode.WORKER_LOST
 
     @property
-    def demand_count(self) -> int:
-        """The number of requests for which the planner keeps `engine_version`."""
-        return self.active_count - self.late_request_count
+    def is_single_version(self) -> bool:
+        return self.max_loaded_versions == 1
+
+    @property
+    def loading_version(self) -> int:
+        """For new requests, admitted or not; if `is_single_version`, for any request. Or 0."""
+        return self._find_newest_version(VersionPhase.LOADING)
+
+    @property
+    def loaded_version(self) -> int:
+        """Like `loading_version`."""
+        return self._find_newest_version(VersionPhase.LOADED)
+
+    @property
+    def unloading_version(self) -> int:
+        """Like `loading_version`."""
+        return self._find_newest_version(VersionPhase.UNLOADING)
 
     @property
     def engine_version(self) -> int:
         """The version of every request on a worker that `is_single_version`."""
-        return self.loaded_version or self.loading_version or self.unloading_version
+        return self.loads[-1].version if self.loads else 0
 
     def can_run_version(self, version: int) -> bool:
         """Return whether in-flight work on `version`, if that is resident, can continue here."""
@@ -120,8 +143,28 @@ class WorkerState(msgspec.Struct, frozen=True, array_like=True):
             else version != self.failed_version
         )
 
+    def _find_newest_version(self, phase: VersionPhase) -> int:
+        for load in reversed(self.loads):
+            if load.phase is phase and (self.is_single_version or not load.is_pinned_only):
+                return load.version
+        return 0
 
-class HostState(msgspec.Struct, frozen=True, array_like=True):
+
+class OwnEngineState(msgspec.Struct, frozen=True, array_like=True):
+    """A user's process that reports its loads. Gateways and the allocator ignore it."""
+
+    name: str
+    loaded_version: int = 0
+    error: str = ""  # Why `error_version` failed to load, or why the engine `is_silent`.
+    error_version: int = 0
+    is_silent: bool = False  # It is paused, hangs or holds the GIL.
+
+    def mark_silent(self, seconds: float) -> "OwnEngineState":
+        error = f"the engine has not reported for {seconds:g} s: it is paused or hangs"
+        return msgspec.structs.replace(self, error=error, is_silent=True)
+
+
+class HostState(msgspec.Struct, frozen=True, array_like=True, gc=False):
     current_version: int = 0  # 0 until the first activation.
     is_admitting: bool = False
     refusal_code: str = ErrorCode.NOT_READY  # Empty while `is_admitting`.
@@ -131,21 +174,19 @@ class HostState(msgspec.Struct, frozen=True, array_like=True):
     workers: tuple[WorkerState, ...] = ()
     update_error: str = ""  # Why the agent's last attempt to update failed; empty after a success.
     local_client_count: int = 0  # Other processes that use `LocalVersions`.
-    partition: Partition = WHOLE_VERSION  # The part of each version that the host holds.
+    partition: Partition = WHOLE_VERSION  # The part of each version that the host serves.
     replica: str = ""  # Shared by the hosts that together hold every partition.
     client_addresses: tuple[str, ...] = ()  # Of the processes that use `ReplicaVersions`.
     target_version: int = 0  # The replica serves it next, so none of its hosts may skip it.
     # The leaders with which its processes have links; one that has members names itself.
     linked_leader_addresses: tuple[str, ...] = ()
+    holds_whole_versions: bool = False  # Whatever its `partition`.
+    exceeds_memory_limit: bool = False  # `update_error` lasts until the agent or the model changes.
+    own_engines: tuple[OwnEngineState, ...] = ()  # Of the `local_client_count` processes.
 
-    def find_running_evaluations(self) -> set[int]:
-        """Return their versions. Omit those that a drain ends within the grace period."""
-        counts = (
-            worker.evaluation_counts
-            for worker in self.workers
-            if not worker.is_draining or worker.drain_timeout_seconds > EVALUATION_GRACE_SECONDS
-        )
-        return {version for items in counts for version, count in items.items() if count}
+    @property
+    def stored_partition(self) -> Partition:
+        return WHOLE_VERSION if self.holds_whole_versions else self.partition
 
     def get_service_refusal_code(self) -> str:
         """Return why nothing on this host takes new requests, or an empty string."""

@@ -2,6 +2,7 @@
 
 import contextlib
 import mmap
+from collections.abc import Mapping
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, NamedTuple
 
@@ -71,8 +72,12 @@ def map_safetensors_files(directory: Path, *, is_copy_on_write: bool) -> dict[st
 
 def map_tensors(directory: Path) -> dict[str, TensorView]:
     """Return every tensor by name. One in a subdirectory is named `SUBDIRECTORY/NAME`."""
+    return decode_tensors(map_safetensors_files(directory, is_copy_on_write=True))
+
+
+def decode_tensors(files: Mapping[str, memoryview]) -> dict[str, TensorView]:
     tensors = {}
-    for file_name, view in map_safetensors_files(directory, is_copy_on_write=True).items():
+    for file_name, view in files.items():
         prefix = get_name_prefix(file_name)
         header = decode_header(view, len(view), file_name)
         for name, dtype, shape, offset, length in header.tensors:

@@ -16,6 +16,7 @@ from weightcast.errors import (
     InvalidMetadataError,
     InvalidWeightsError,
     LimitExceededError,
+    ModelNotFoundError,
     PublisherFencedError,
     RequestConflictError,
     WeightcastError,
@@ -26,7 +27,8 @@ from weightcast.publisher.publisher import Publisher
 from weightcast.publisher.request import PublishedVersion, PublishRequest
 from weightcast.transport.persistent import OriginConnections
 from weightcast.transport.router import Role
-from weightcast.watcher.checkpoint_queue import Checkpoint, CheckpointQueue
+from weightcast.watcher.checkpoint_directory import Checkpoint
+from weightcast.watcher.checkpoint_queue import CheckpointQueue
 
 logger = logging.getLogger(__name__)
 
@@ -135,16 +137,20 @@ class CheckpointWatcher:
 
 async def _query_log(
     config: ClusterConfig, query: Callable[[LogClient], Awaitable[ResultT]]
-) -> ResultT:
+) -> ResultT | None:
+    """Return None if the first publish has yet to create the model."""
     async with OriginConnections(config, Role.PUBLISH) as connections:
-        return await query(LogClient(connections))
+        try:
+            return await query(LogClient(connections))
+        except ModelNotFoundError:
+            return None
 
 
 def read_log_entries(config: ClusterConfig) -> list[LogEntry]:
     """An outage is waited out."""
     while True:
         try:
-            return uvloop.run(_query_log(config, LogClient.read_entries))
+            return uvloop.run(_query_log(config, LogClient.read_entries)) or []
         except WeightcastError as error:
             _wait_to_retry(error)
 

@@ -46,6 +46,7 @@ class Admitted(_Message):
     digest: str
     engine_parameters: dict[str, Any]
     cluster_id: str  # Whose log has `version`.
+    has_named_models: bool = False
 
 
 class PromptDescribed(_Message):
@@ -63,6 +64,8 @@ class Tokens(_Message):
     finish_reason: str | None
     prompt_token_count: int
     top_logprobs: list[TopLogprobs] = []
+    routed_experts: bytes = b""  # Of the whole sequence, beside `finish_reason`.
+    can_resume: bool = True  # Whether another worker can continue after these tokens.
 
 
 class Failed(_Message):

@@ -5,8 +5,10 @@ import logging
 from collections import Counter
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
+from functools import cached_property
 
 from weightcast.engines.interface import (
+    Adapter,
     GenerationRequest,
     GenerationSink,
     Model,
@@ -14,10 +16,12 @@ from weightcast.engines.interface import (
     TopLogprobs,
 )
 from weightcast.errors import ErrorCode, GenerationError
+from weightcast.format.version_key import derive_revocation_key
 from weightcast.system.runtime import get_boot_seconds
 from weightcast.versions.pin import VersionPin
 from weightcast.versions.revocation_check import RevocationCheck
 from weightcast.versions.state import truncate_cause
+from weightcast.worker.adapter_pins import AdapterPins
 
 logger = logging.getLogger(__name__)
 
@@ -59,6 +63,7 @@ class Generation:
         self.engine_parameters = model.parameters
         self.is_queued = False  # It waits for the worker's capacity.
         self.is_completed = False
+        self.prompt_token_count = 0  # An estimate, if the prompt is text.
         self._is_model_loaded = False
         self._sink: GenerationSink | None = sink  # None once ended.
         self._pin = pin
@@ -67,6 +72,9 @@ class Generation:
         self._revocations = revocations
         self._on_end = on_end
         self._cancel_engine: Callable[[], None] | None = None
+        self._adapter: Adapter | None = None  # Set once the host has the request's.
+        self._adapter_key = derive_revocation_key(request.adapter) if request.adapter else 0
+        self._release_adapter: Callable[[], None] | None = None
         self._timers: dict[str, asyncio.TimerHandle] = {}
         self.start_boot_seconds = get_boot_seconds()
         self._pin_deadline_boot_seconds = float("inf")
@@ -78,13 +86,48 @@ class Generation:
     def remaining_token_count(self) -> int:
         return self.request.max_tokens - len(self.request.token_ids) - self._step_count
 
+    @property
+    def token_count(self) -> int:
+        """The tokens that a hand-off makes another engine prefill."""
+        return self.prompt_token_count + len(self.request.token_ids) + self._step_count
+
+    @cached_property
+    def can_resume(self) -> bool:
+        """Read it only once the engine has started the request."""
+        return self._model.can_resume(self.request)
+
+    @property
+    def awaits_adapter(self) -> bool:
+        return self.request.adapter is not None and self._adapter is None
+
+    def pin_adapter(self, pins: AdapterPins) -> None:
+        """The download of the request's adapter, if any, overlaps the other waits."""
+        if (adapter := self.request.adapter) is not None:
+            self._release_adapter = pins.acquire_pin(
+                adapter, self.version, self.digest, self._handle_adapter
+            )
+
+    def _handle_adapter(self, result: Adapter | GenerationError) -> None:
+        if isinstance(result, Adapter):
+            self._adapter = result
+            if self._is_model_loaded:
+                self.start_engine_or_abort()
+        elif result.code == ErrorCode.VERSION_UNAVAILABLE:
+            self.hand_off(result.code, str(result))
+        else:
+            self.abort(result.code, str(result))
+
     def start_engine(self) -> None:
-        """Call it once the model is loaded. A queued request starts when it leaves the queue."""
+        """Call it once the model is loaded. It may yet wait for the queue, or for its adapter."""
         self._is_model_loaded = True
-        if not self.is_queued:
+        if self.is_queued or self.awaits_adapter:
+            return
+        if self._adapter is None:
             self._cancel_engine = self._model.start(self.request, self)
-            if "handoff" in self._timers and not self._model.can_resume(self.request):
-                self.cancel_handoff()  # The request could move only until it started.
+        else:
+            self._cancel_engine = self._model.start_with_adapter(self.request, self, self._adapter)
+        if "handoff" in self._timers and not self.can_resume:
+            self.cancel_handoff()  # The request could move only until it started.
 
     def start_engine_or_abort(self) -> None:
         try:
@@ -166,12 +209,14 @@ class Generation:
             self._counters.add_steps(self.version, len(token_ids))
             sink.add_tokens(token_ids, text, logprobs, top_logprobs)
 
-    def finish(self, finish_reason: str, prompt_token_count: int) -> None:
+    def finish(
+        self, finish_reason: str, prompt_token_count: int, routed_experts: bytes = b""
+    ) -> None:
         if sink := self._get_sink_if_pinned():
             self.is_completed = True
             self._end()
             self._counters.completed_count += 1
-            sink.finish(finish_reason, prompt_token_count)
+            sink.finish(finish_reason, prompt_token_count, routed_experts)
 
     def abort(self, code: str, message: str) -> None:
         if code == ErrorCode.INTERNAL_ERROR:
@@ -189,6 +234,9 @@ class Generation:
             self._abort_expired()
         elif error := self._revocations.find_error(self.version):
             self.abort(error.code, str(error))
+        elif self._adapter is not None and self._revocations.is_revoked(self._adapter_key):
+            model, version = self._adapter[:2]
+            self.abort(ErrorCode.VERSION_REVOKED, f"version {version} of {model=} has been revoked")
         return self._sink
 
     def _abort_expired(self) -> None:
@@ -213,5 +261,7 @@ class Generation:
             if self._cancel_engine is not None:
                 self._cancel_engine()
                 self._cancel_engine = None
+            if self._release_adapter is not None:
+                self._release_adapter()
             self._on_end(self)
         return sink

@@ -60,8 +60,12 @@ class _Attempt:
             self._logprobs += logprobs
             self._top_logprobs += top_logprobs
 
-    def finish(self, finish_reason: str, prompt_token_count: int) -> None:
-        self._session.end_attempt(self, self.pop_tokens(finish_reason, prompt_token_count))
+    def finish(
+        self, finish_reason: str, prompt_token_count: int, routed_experts: bytes = b""
+    ) -> None:
+        message = self.pop_tokens(finish_reason, prompt_token_count)
+        message.routed_experts = routed_experts
+        self._session.end_attempt(self, message)
 
     def abort(self, code: str, message: str) -> None:
         if self.has_tokens:
@@ -84,6 +88,7 @@ class _Attempt:
             finish_reason,
             prompt_token_count,
             self._top_logprobs,
+            can_resume=bool(finish_reason) or self.generation is None or self.generation.can_resume,
         )
         self._token_ids, self._texts, self._logprobs, self._top_logprobs = [], [], [], []
         return message
@@ -205,6 +210,7 @@ class _LinkSession:
                 generation.digest,
                 generation.engine_parameters,
                 self._executor.cluster_id,
+                has_named_models=self._executor.versions.has_named_models,
             )
         )
 

@@ -18,11 +18,17 @@ from weightcast.system.runtime import get_boot_seconds, run_until_stopped
 from weightcast.system.tasks import create_logged_task
 from weightcast.versions.pin import VersionPin
 from weightcast.versions.revocation_check import RevocationCheck
-from weightcast.versions.state import truncate_cause
+from weightcast.versions.state import VersionLoad, VersionPhase, truncate_cause
+from weightcast.worker.engine_state import OpenVersion
 from weightcast.worker.generation import Generation, GenerationCounters
 from weightcast.worker.load_failures import MAX_RETRY_DELAY_SECONDS, LoadFailures
 
 logger = logging.getLogger(__name__)
+
+# A version that was loaded for resumed requests stays for this multiple of its load and of the
+# prefills of those that arrived within `REPLAY_ARRIVAL_SECONDS` after it.
+REPLAY_AMORTIZATION_RATIO = 6
+REPLAY_ARRIVAL_SECONDS = 1.5
 
 
 class ServedVersion:
@@ -39,10 +45,14 @@ class ServedVersion:
         self.pin = pin
         self.version = pin.version
         self.generations: set[Generation] = set()
-        self.late_generations: set[Generation] = set()  # See `WorkerState.late_request_count`.
+        self.late_generations: set[Generation] = set()  # See `VersionLoad.request_count`.
         self.was_current = False  # Only such a version admits new requests.
         self.open_boot_seconds = self.last_use_boot_seconds = get_boot_seconds()
         self.load_seconds = 0.0  # Set when the load ends, also by a failure.
+        # The executor sets these three, which `OpenVersion` describes.
+        self.last_kept_boot_seconds, self.superseded_boot_seconds = -math.inf, math.inf
+        self.handoff_head_version = 0
+        self._last_demand_boot_seconds = -math.inf  # Of the requests that have ended.
         self._last_token_boot_seconds = -math.inf  # Of the requests that have ended.
         self._wait_start_boot_seconds = math.inf  # Finite until the last request has completed.
         self._failures = failures
@@ -68,25 +78,81 @@ class ServedVersion:
         return self._handoff_deadline < math.inf
 
     @property
-    def handoff_boot_seconds(self) -> float:
-        """When the last request that can move is handed off. Infinite unless it is retiring."""
-        return self._handoff_deadline
+    def phase(self) -> VersionPhase:
+        if self.is_retiring:
+            return VersionPhase.UNLOADING
+        return VersionPhase.LOADED if self.is_loaded else VersionPhase.LOADING
 
     @property
-    def has_abort_deadline(self) -> bool:
-        return self._abort_deadline < math.inf
+    def last_demand_boot_seconds(self) -> float:
+        """When it last had a request that keeps it. An old version's load counts as one."""
+        if len(self.generations) > len(self.late_generations):
+            return get_boot_seconds()
+        loaded_seconds = self.open_boot_seconds + self.load_seconds
+        return max(
+            self._last_demand_boot_seconds, -math.inf if self.was_current else loaded_seconds
+        )
+
+    def get_load(self) -> VersionLoad:
+        generations = self.generations - self.late_generations
+        return VersionLoad(
+            self.version,
+            len(generations),
+            sum(generation.token_count for generation in self.generations),
+            sum(generation.request.is_evaluation for generation in self.generations),
+            self.phase,
+            is_pinned_only=not self.was_current,
+            has_direct_training=not all(
+                item.request.can_hand_off or item.request.is_evaluation for item in self.generations
+            ),
+        )
+
+    def get_state(self) -> OpenVersion:
+        training = [item for item in self.generations if not item.request.is_evaluation]
+        is_limited = self._engine.max_loaded_versions not in (None, 1)  # Only it chooses victims.
+        return OpenVersion(
+            self.version,
+            self.phase,
+            is_pinned_only=not self.was_current,
+            request_count=len(self.generations),
+            demand_count=len(self.generations) - len(self.late_generations),
+            training_count=len(training),
+            has_immovable_training=is_limited and not all(map(self.can_move_generation, training)),
+            has_gateway_training=any(item.request.can_hand_off for item in training),
+            open_seconds=self.open_boot_seconds,
+            loaded_seconds=self.open_boot_seconds + self.load_seconds,
+            last_use_seconds=self.last_use_boot_seconds,
+            last_kept_seconds=self.last_kept_boot_seconds,
+            superseded_seconds=self.superseded_boot_seconds,
+            replay_end_seconds=self._compute_replay_end(training) if is_limited else -math.inf,
+            handoff_head_version=self.handoff_head_version,
+            handoff_end_seconds=self._handoff_deadline,
+            abort_seconds=self._abort_deadline,
+        )
+
+    def _compute_replay_end(self, training: list[Generation]) -> float:
+        has_replay = any(generation.request.token_ids for generation in training)
+        if self.was_current or self.is_retiring or not has_replay:
+            return -math.inf
+        loaded_seconds = self.open_boot_seconds + self.load_seconds
+        first_token_times = (
+            generation.first_token_boot_seconds  # Infinite during the load and the prefill.
+            for generation in self.generations
+            if generation.start_boot_seconds <= loaded_seconds + REPLAY_ARRIVAL_SECONDS
+            and not generation.is_queued
+        )
+        end_seconds = max(first_token_times, default=loaded_seconds if self.is_loaded else math.inf)
+        startup_seconds = end_seconds - self.open_boot_seconds
+        return self.open_boot_seconds + REPLAY_AMORTIZATION_RATIO * startup_seconds
 
     @property
-    def evaluation_count(self) -> int:
-        return sum(generation.request.is_evaluation for generation in self.generations)
-
-    @property
-    def has_training_requests(self) -> bool:
-        return not all(generation.request.is_evaluation for generation in self.generations)
+    def withheld_token_count(self) -> int:
+        return self._model.withheld_token_count
 
     def can_move_generation(self, generation: Generation) -> bool:
         request = generation.request
-        is_waiting = generation.is_queued or not self.is_loaded  # The model has not validated it.
+        # The model has not validated a request that waits.
+        is_waiting = generation.is_queued or generation.awaits_adapter or not self.is_loaded
         return request.can_hand_off and (is_waiting or self._model.can_resume(request))
 
     def start_generation(
@@ -102,6 +168,10 @@ class ServedVersion:
             request, sink, self.pin, self._model, counters, revocations, self._remove
         )
         generation.is_queued = is_queued
+        characters_per_token = (
+            self._engine.characters_per_token if isinstance(request.prompt, str) else 1
+        )
+        generation.prompt_token_count = len(request.prompt) // characters_per_token
         if self.is_loaded:
             generation.start_engine()
         self.generations.add(generation)
@@ -109,13 +179,10 @@ class ServedVersion:
         self.pin.request_count = len(self.generations)
         return generation
 
-    def limit_load(self, limit_seconds: float) -> None:
-        """Fail the load if it has already taken `limit_seconds`."""
-        is_late = get_boot_seconds() - self.open_boot_seconds >= limit_seconds
-        if is_late and self._load_timeout is not None and not self._load_timeout.expired():
-            self._load_timeout_cause = (
-                f"not loaded in {limit_seconds:.0f} s; trying a newer version"
-            )
+    def abandon_load(self) -> None:
+        if self._load_timeout is not None and not self._load_timeout.expired():
+            seconds = get_boot_seconds() - self.open_boot_seconds
+            self._load_timeout_cause = f"not loaded in {seconds:.0f} s; trying a newer version"
             self._load_timeout.reschedule(0)
 
     def apply_eviction(self) -> None:
@@ -130,8 +197,27 @@ class ServedVersion:
             self._can_cancel_retirement = is_only_cause and not eviction.is_urgent
         elif self._can_cancel_retirement and not self._is_drained.is_set():
             self._can_cancel_retirement, self._handoff_deadline = False, math.inf
-            for generation in self.generations:
-                generation.cancel_handoff()
+            self.cancel_handoffs()
+
+    def schedule_handoffs(
+        self, code: str, message: str, start_boot_seconds: float, end_boot_seconds: float
+    ) -> None:
+        """Spread the requests that can move evenly by tokens, which their receivers prefill."""
+        movable = list(filter(self.can_move_generation, self.generations))
+        # The longest go first: they have to move anyway, and the others may finish here.
+        movable.sort(key=lambda item: item.remaining_token_count, reverse=True)
+        token_counts = [generation.token_count + 1 for generation in movable]
+        seconds_per_token = (end_boot_seconds - start_boot_seconds) / max(sum(token_counts), 1)
+        for generation, token_count in zip(movable, token_counts, strict=True):
+            share_seconds = token_count * seconds_per_token
+            start = start_boot_seconds + private_random.random() * share_seconds
+            generation.schedule_handoff(start, end_boot_seconds, code, message)
+            start_boot_seconds += share_seconds
+
+    def cancel_handoffs(self) -> None:
+        self.handoff_head_version = 0
+        for generation in self.generations:
+            generation.cancel_handoff()
 
     def retire(
         self,
@@ -143,20 +229,14 @@ class ServedVersion:
     ) -> None:
         """Take no more requests, and close after the last. A later call can only be sooner.
 
-        Requests that can move are handed off evenly until the first deadline, but not before
-        `start_boot_seconds`; the others are aborted at the second.
+        Requests that can move are handed off from `start_boot_seconds` until the first deadline;
+        the others are aborted at the second.
         """
         now, self._can_cancel_retirement = get_boot_seconds(), False
         if handoff_boot_seconds < self._handoff_deadline:
             self._handoff_deadline = handoff_boot_seconds
-            movable = list(filter(self.can_move_generation, self.generations))
-            # The longest go first: they have to move anyway, and the others may finish here.
-            movable.sort(key=lambda item: item.remaining_token_count, reverse=True)
-            for index, generation in enumerate(movable):
-                fraction = (index + private_random.random()) / len(movable)
-                start = now + fraction * (handoff_boot_seconds - now)
-                start = max(start, start_boot_seconds)
-                generation.schedule_handoff(start, handoff_boot_seconds, code, message)
+            start_boot_seconds = min(max(now, start_boot_seconds), handoff_boot_seconds)
+            self.schedule_handoffs(code, message, start_boot_seconds, handoff_boot_seconds)
         if abort_boot_seconds < self._abort_deadline:
             self._abort_deadline = abort_boot_seconds
             if self._abort_timer is not None:
@@ -169,9 +249,11 @@ class ServedVersion:
 
     def _remove(self, generation: Generation) -> None:
         self.generations.discard(generation)
-        self.late_generations.discard(generation)
         self.pin.request_count = len(self.generations)
         self.last_use_boot_seconds = get_boot_seconds()
+        if generation not in self.late_generations:
+            self._last_demand_boot_seconds = self.last_use_boot_seconds
+        self.late_generations.discard(generation)
         self._last_token_boot_seconds = max(
             self._last_token_boot_seconds, generation.last_token_boot_seconds
         )
@@ -202,7 +284,7 @@ class ServedVersion:
             cause = f"the engine failed on version={self.version}: {str(error) or repr(error)}"
             message = truncate_cause(cause)
             if self.is_loaded and self._compute_service_seconds() >= MAX_RETRY_DELAY_SECONDS:
-                self._failures.forget_failure(self.version)  # It is not in a crash loop.
+                self._failures.by_version.pop(self.version, None)  # It is not in a crash loop.
             if self.pin.is_valid():  # Otherwise the number can return with other files.
                 is_unreachable = isinstance(error, ConnectionFailedError)
                 self._failures.record_failure(

@@ -25,7 +25,7 @@ class WorkerStatistics:
     async def run(self) -> None:
         samples = self._step_samples
         while True:
-            step_count = self._executor.get_state().step_count
+            step_count = self._executor.step_count
             is_unchanged = len(samples) >= 2 and samples[-1][1] == samples[-2][1] == step_count
             if is_unchanged:
                 samples.pop()  # A period without steps keeps only its first and last sample.
@@ -41,7 +41,12 @@ class WorkerStatistics:
         if self._executor.versions.is_member:
             state = self._executor.versions.get_member_state(state)
         boot_seconds, unix_seconds = get_boot_seconds(), time.time()
-        return msgspec.structs.asdict(state) | {
+        fields = msgspec.structs.asdict(state) | msgspec.structs.asdict(state.counters)
+        del fields["counters"]
+        return fields | {
+            "loads": [msgspec.structs.asdict(load) for load in state.loads],
+            "loading_version": state.loading_version,
+            "loaded_version": state.loaded_version,
             "current_version": state.serving_version,
             "is_admitting": self._executor.get_refusal() is None,
             "partition_read_count": self._executor.engine.partition_read_count,
@@ -58,6 +63,6 @@ class WorkerStatistics:
             ],
             "step_samples": [
                 *(sample for sample in self._step_samples if sample[0] >= since_boot_seconds),
-                (boot_seconds, state.step_count),
+                (boot_seconds, state.counters.step_count),
             ],
         }

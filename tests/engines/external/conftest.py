@@ -6,8 +6,7 @@ from tests.support.mock_server import MockServer, create_weights
 
 
 @pytest.fixture(autouse=True)
-def set_server_keys(monkeypatch):
-    monkeypatch.setenv("SGLANG_ADMIN_API_KEY", "admin-key")
+def set_server_key(monkeypatch):
     monkeypatch.setenv("WEIGHTCAST_SERVER_API_KEY", "admin-key")
 
 
@@ -16,9 +15,9 @@ def initial_weights():
     return create_weights(0)
 
 
-@pytest.fixture(params=["vllm", "sglang"])
-def server_type(request):
-    return request.param
+@pytest.fixture
+def server_type():
+    return "vllm"
 
 
 @pytest.fixture
@@ -37,7 +36,6 @@ async def host(tmp_path):
 
 @pytest.fixture
 def open_executor(tmp_path, server):
-    defaults = {"allows_unverified_reload": server.server_type == "sglang"}
     return lambda **options: run_external_executor(
-        tmp_path, server_type=server.server_type, url=server.url, **defaults | options
+        tmp_path, server_type=server.server_type, url=server.url, **options
     )

@@ -11,6 +11,7 @@ import weightcast
 from tests.support.cluster import wait_until_async
 from tests.support.http_api import EventStream, HttpApi, get_token_ids, open_http_api
 from tests.support.mock_server import (
+    VOCABULARY_SIZE,
     MockServer,
     compute_output,
     create_weights,
@@ -69,7 +70,6 @@ async def start_fleet(start_cluster, tmp_path):
                 worker.command += [
                     *("--engine", "external", "--server-type", server.server_type),
                     *("--server-url", server.url, "--reload-drain-seconds", "0.2"),
-                    *["--allow-unverified-reload"] * (server.server_type == "sglang"),
                 ]
                 worker.environment["WEIGHTCAST_SERVER_API_KEY"] = server.admin_api_key
                 worker.restart()
@@ -81,7 +81,7 @@ async def start_fleet(start_cluster, tmp_path):
 
 
 async def test_token_ids_and_extensions_pass_through_three_turns(start_fleet):
-    fleet = await start_fleet(2, server_type="sglang")
+    fleet = await start_fleet(2)
     await fleet.publish_version(1)
     session_id = await fleet.create_session()
     prompt = [97, 98, 99]  # The tokenizer would merge the first two.
@@ -124,17 +124,44 @@ async def test_long_requests_finish_on_a_keeper_while_the_fleet_moves_on(start_f
     assert await fleet.api.read_metric("weightcast_gateway_resumes_total") > 0
 
 
-async def test_request_on_the_only_worker_is_aborted_with_a_reason(start_fleet):
+@pytest.mark.parametrize(
+    ("server_type", "code", "crash_count"),
+    [("vllm", "generation_failed", 1), ("sglang", "server_lost", 2)],  # SGLang ends as if killed.
+)
+async def test_request_that_crashes_servers_is_stopped_and_others_resume(
+    start_fleet, server_type, code, crash_count
+):
+    fleet = await start_fleet(4, server_type)
+    await fleet.publish_version(1)
+    await fleet.api.wait_for_metric("weightcast_gateway_admitting_workers", 4)
+    assert (await fleet.api.complete(prompt=[VOCABULARY_SIZE]))[0] == 400
+    for server in fleet.servers:
+        server.fatal_prompt, server.step_interval_seconds = [13], 0.05
+    streams = [await fleet.api.open_stream(prompt=[index], max_tokens=2000) for index in range(8)]
+    for stream in streams:
+        await stream.read(1)
+    status, response = await fleet.api.complete(prompt=[13], n=2 if crash_count == 1 else 1)
+    assert (status, response["error"]["code"]) == (410, code)
+    assert sum(server.is_crashed for server in fleet.servers) == crash_count
+    for server in fleet.servers:
+        server.step_interval_seconds = 0.0
+    for index, stream in enumerate(streams):
+        expected_ids = compute_output(create_weights(1), [index], 2000)[0]
+        assert get_token_ids(await stream.read()) == expected_ids
+
+
+async def test_request_on_the_only_worker_continues_after_a_publish(start_fleet):
     fleet = await start_fleet(1)
     await fleet.publish_version(1)
     await fleet.api.wait_for_metric("weightcast_gateway_admitting_workers", 1)
-    fleet.servers[0].step_interval_seconds = 0.01
-    stream = await fleet.api.open_stream(prompt=[1], max_tokens=1 << 20)
-    await fleet.publish_version(2)
+    fleet.servers[0].step_interval_seconds = 0.05
+    stream = await fleet.api.open_stream(prompt=[1], max_tokens=4000)
+    await fleet.publish_version(2, keeper_count=1)
+    await fleet.api.wait_for_metric(SERVING_VERSION, 2, fleet.api.cluster.workers[0])
+    fleet.servers[0].step_interval_seconds = 0.0
     events = await asyncio.wait_for(stream.read(), 60)
-    assert events[-1]["error"]["code"] == "version_unavailable" and not stream.has_done_marker
-    token_ids = get_token_ids(events)
-    assert token_ids == compute_output(create_weights(1), [1], len(token_ids))[0]
+    assert {event.get("weight_version") for event in events} == {1}, events[-1]
+    assert get_token_ids(events) == compute_output(create_weights(1), [1], 4000)[0]
 
 
 async def test_chat_keeps_its_prompt_although_the_template_prints_the_time(start_fleet):

@@ -21,8 +21,9 @@ from tests.support.external_engine import (
 from tests.support.host import RecordingSink, install_version, open_host, wait_for_serving_version
 from tests.support.http_api import get_token_ids, open_http_api
 from tests.support.tiny_gguf import find_llama_server, write_tiny_gguf
-from weightcast.engines.external import llama_cpp
-from weightcast.engines.external.llama_cpp_probes import ServerProbes
+from weightcast.engines.external.servers.llama_cpp import api as llama_cpp
+from weightcast.engines.external.servers.llama_cpp import probes as llama_cpp_probes
+from weightcast.engines.external.servers.llama_cpp.probes import ServerProbes
 from weightcast.engines.interface import GenerationRequest
 from weightcast.errors import InvalidRequestError
 
@@ -294,29 +295,24 @@ async def test_grammar_that_the_server_cannot_parse_is_refused(tmp_path, host, e
         assert (await complete_request(executor, [1], 64, **fields)).outcome == outcome, fields
 
 
-async def complete_after_restart(executor, list_servers, **fields) -> str:
-    """Return the outcome of a request that ends the server, once another one serves."""
-    (pid,) = list_servers()
-    sink = await complete_request(executor, [1], 8, **fields)
-    await wait_until_async(lambda: pid not in (pids := list_servers()) and pids)
-    await wait_for_serving_version(executor, 1)
-    return sink.outcome
-
-
-async def test_grammar_that_crashes_the_server_twice_is_refused(
-    tmp_path, list_servers, host, executor
-):
+async def test_grammar_that_crashes_the_server_is_not_retried(tmp_path, host, executor):
     await install_model(host, executor, 1, write_tiny_gguf(tmp_path / "1", 1))
+    request = GenerationRequest([1], 2000, parameters={"ignore_eos": True})
+    executor.start(request, other_sink := RecordingSink())
+    await wait_until_async(lambda: other_sink.token_ids)
     schema = {"type": "integer", "minimum": 5, "maximum": 2}
-    for outcome in ("worker_lost", "invalid_request"):
-        request = GenerationRequest([1], 2000, parameters={"ignore_eos": True})
-        executor.start(request, RecordingSink())  # Its failure is noticed at the same time.
-        assert await complete_after_restart(executor, list_servers, json_schema=schema) == outcome
+    with mock.patch.object(llama_cpp_probes, "check_grammar_syntax"):  # As for an unknown cause.
+        sink = await complete_request(executor, [1], 8, json_schema=schema)
+    assert sink.outcome == "generation_failed"
+    assert await other_sink.wait_for_outcome() in ("worker_lost", "length")
 
 
-@pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGABRT])
-async def test_valid_grammar_is_retried_if_the_server_ends_during_its_check(
-    tmp_path, list_servers, host, executor, signal_number
+@pytest.mark.parametrize(
+    ("signal_number", "outcome"),
+    [(signal.SIGKILL, "worker_lost"), (signal.SIGABRT, "generation_failed")],
+)
+async def test_request_without_a_token_is_retried_unless_the_server_has_crashed(
+    tmp_path, list_servers, host, executor, signal_number, outcome
 ):
     async def kill_and_sample(*arguments):
         os.kill(list_servers()[0], signal_number)
@@ -325,7 +321,33 @@ async def test_valid_grammar_is_retried_if_the_server_ends_during_its_check(
     await install_model(host, executor, 1, write_tiny_gguf(tmp_path / "1", 1))
     sample_token, fields = ServerProbes._sample_token, {"grammar": 'root ::= "a"'}
     with mock.patch.object(ServerProbes, "_sample_token", kill_and_sample):
-        assert (await complete_request(executor, [1], 8, **fields)).outcome == "worker_lost"
+        assert (await complete_request(executor, [1], 8, **fields)).outcome == outcome
+
+
+async def test_special_token_that_cannot_be_identified_is_not_sampled_again(
+    tmp_path, host, executor, monkeypatch
+):
+    await install_model(host, executor, 1, write_tiny_gguf(tmp_path / "1", 1))
+    monkeypatch.setattr(llama_cpp, "_list_recovery_bodies", lambda *_: ())  # As if all diverged.
+    sink = await complete_request(executor, [1], 4, **force_token_order([3 + 0xE4, 0, 270, 271]))
+    assert (sink.token_ids, sink.outcome) == ([], "generation_failed")
+
+
+async def test_masks_and_biases_change_no_logprob(tmp_path, host, executor):
+    await install_model(host, executor, 1, write_tiny_gguf(tmp_path / "1", 1))
+    token_id = 3 + ord("7")
+    sinks = [
+        await complete_request(executor, [1], 1, **fields)
+        for fields in (
+            {"logit_bias": {str(token_id): 100}},
+            {"logit_bias": {str(token_id): 200}, "repetition_penalty": 2, "presence_penalty": 2},
+            {"grammar": 'root ::= "7"'},
+            {"json_schema": {"const": 7}},
+        )
+    ]
+    for sink in sinks:
+        assert sink.token_ids == [token_id]
+        assert sink.logprobs == pytest.approx(sinks[0].logprobs, abs=1e-3) and sink.logprobs[0] < -1
 
 
 async def test_rare_fields_and_values_are_applied_or_refused(tmp_path, host, executor):
@@ -428,13 +450,14 @@ async def test_stream_survives_a_publish_and_a_killed_worker(tmp_path, start_clu
     assert token_ids[-1] in [c["id"] for c in last["completion_probabilities"][0]["top_logprobs"]]
 
 
-async def test_logit_bias_beyond_the_vocabulary_is_refused(tmp_path, host, executor):
+async def test_token_id_beyond_the_vocabulary_is_refused(tmp_path, host, executor):
     await install_model(host, executor, 1, write_tiny_gguf(tmp_path / "1", 1))
     sink = await complete_request(executor, [1], 1, logit_bias={str(VOCABULARY_SIZE - 1): 100})
     assert sink.token_ids == [VOCABULARY_SIZE - 1]
     for token_id in (VOCABULARY_SIZE, (1 << 32) + 280):
-        sink = await complete_request(executor, [1], 1, logit_bias={"280": 1, str(token_id): 100})
-        assert sink.outcome == "invalid_request"
+        with pytest.raises(InvalidRequestError, match="vocabulary_size"):
+            start_request(executor, [1], 1, logit_bias={"280": 1, str(token_id): 100})
+        assert (await complete_request(executor, [token_id], 1)).outcome == "invalid_request"
     for key in ("\u0663", "280\n", "9" * 5000):
         with pytest.raises(InvalidRequestError, match="logit_bias"):
             start_request(executor, [1], 1, logit_bias={key: 1})
@@ -451,10 +474,15 @@ def create_pattern_fields(pattern: str) -> dict:
         {"grammar": 'root ::= "#" ("a"{ 10 , # }\n 9 })'},
         *map(create_pattern_fields, ["^[]]$", "^a}$", "^a{5,2}$"]),
         {"json_schema": {"properties": {"a": {"type": "string", "minLength": 5, "maxLength": 2}}}},
+        {"json_schema": {"type": "integer", "minimum": 5, "maximum": 2}},
+        {"json_schema": {"type": "integer", "minimum": 1, "maximum": 9, "multipleOf": 7}},
+        {"json_schema": {"$defs": {"a": {"allOf": [{"$ref": "#/$defs/a"}]}}, "$ref": "#/$defs/a"}},
         {"json_schema": {"anyOf": [{"items": {"type": "null"}, "minItems": 5, "maxItems": 2}]}},
     ],
 )
-async def test_grammar_that_would_hang_the_server_is_not_sent(tmp_path, host, executor, fields):
+async def test_grammar_that_the_server_would_not_apply_is_not_sent(
+    tmp_path, host, executor, fields
+):
     await install_model(host, executor, 1, write_tiny_gguf(tmp_path / "1", 1))
     # The real probe would exhaust the machine's memory after a regression.
     with mock.patch.object(ServerProbes, "_sample_token", side_effect=AssertionError):

@@ -2,7 +2,7 @@
 
 import pytest
 
-from weightcast.engines.external.llama_cpp_grammars import check_grammar_syntax
+from weightcast.engines.external.servers.llama_cpp.grammars import check_grammar_syntax
 from weightcast.errors import InvalidRequestError
 
 
@@ -22,3 +22,28 @@ def test_pattern_behind_any_local_reference_is_checked():
 def test_reference_is_not_unescaped_because_the_server_does_not(key):
     with pytest.raises(InvalidRequestError, match="unmatched '}'"):
         check_grammar_syntax("json_schema", {"$ref": f"#/{key}", key: {"pattern": "^a}$"}})
+
+
+@pytest.mark.parametrize(
+    ("applied", "ignored"),
+    [
+        ({"type": "integer", "minimum": 1, "exclusiveMaximum": 9}, {"multipleOf": 7}),
+        ({"type": "integer", "minimum": 1}, {"exclusiveMinimum": 5}),
+        ({"type": "integer"}, {"minimum": 1.5}),
+        ({"type": "number", "title": "t"}, {"maximum": 1}),
+        ({"type": ["string", "null"], "pattern": "^a+$"}, {"maxLength": 3}),
+        ({"type": "string", "maxLength": 3}, {"format": "email"}),
+        ({"type": "array"}, {"minItems": 1}),
+        ({"type": "array", "items": {"type": "null"}, "maxItems": 2}, {"uniqueItems": True}),
+        ({"prefixItems": [{"const": 1}], "minItems": 1}, {"maxItems": 0}),
+        ({"type": "object", "properties": {"a": {"enum": [1]}}}, {"required": ["b"]}),
+        ({"properties": {"a": {}}, "required": ["a"]}, {"minProperties": 2}),
+        ({"anyOf": [{"type": "integer"}], "default": 1}, {"minimum": 3}),
+        ({}, {"oneOf": [{"type": "integer"}, {"type": "number"}]}),
+        ({}, {"allOf": [{"type": "integer"}]}),
+    ],
+)
+def test_schema_keyword_is_applied_or_refused(applied, ignored):
+    check_grammar_syntax("json_schema", {"items": applied})
+    with pytest.raises(InvalidRequestError, match=f"would not apply ..{next(iter(ignored))}"):
+        check_grammar_syntax("json_schema", {"items": applied | ignored})

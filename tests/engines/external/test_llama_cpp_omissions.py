@@ -3,8 +3,8 @@
 import msgspec
 import pytest
 
-from weightcast.engines.external.llama_cpp_omissions import Omission, OmissionResolver
 from weightcast.engines.external.server_api import ServerRequest
+from weightcast.engines.external.servers.llama_cpp.omissions import Omission, OmissionResolver
 
 EMOJI = b"\xf0\x9f\x98\x80"
 PIECES = [b"a", b" \xf0", b"\xf0", b"\x9f", b"\x98", b"\x80", b"\xf0\x9f", b"\x9f\x98"]

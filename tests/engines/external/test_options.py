@@ -34,6 +34,7 @@ URL = "unix:/missing/server.sock"  # Never dialed.
         ({"command": "sh {directory} {name} {port}"}, "use --uds {socket}"),
         ({"url": "http://127.0.0.1:1"}, "--uds PATH"),
         ({"url": "http://127.0.0.1:1", "loads_adapters": True}, "--uds PATH"),
+        ({"server_type": "sglang", "url": "http://0.0.0.0:1"}, "without TLS"),  # Never dialed.
         ({"url": "unix:relative.sock"}, "unix:/PATH"),
     ],
 )

@@ -3,13 +3,13 @@
 import json
 
 import pytest
-from hypothesis import given
+from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from tests.support.host import RecordingSink
 from weightcast.engines.external.client import ServerError
-from weightcast.engines.external.output import OutputBuffer
-from weightcast.engines.external.request import ParsedRequest
+from weightcast.engines.external.generation.output import OutputBuffer
+from weightcast.engines.external.generation.request import ParsedRequest
 from weightcast.engines.external.server_api import Delta, ServerApi, ServerRequest
 from weightcast.errors import InvalidRequestError
 
@@ -32,6 +32,7 @@ def run_buffer(pieces, stop_texts, start_index=0, end_index=None):
     return sink
 
 
+@settings(derandomize=True, deadline=None, database=None)
 @given(
     pieces=st.lists(st.text("ab", max_size=3), min_size=1, max_size=12),
     stop_texts=st.lists(st.text("ab", min_size=2, max_size=5), max_size=2),

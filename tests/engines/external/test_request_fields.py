@@ -1,12 +1,16 @@
-"""A request field is applied with the same meaning on vLLM and SGLang, or refused by name."""
+"""A request field is applied by vLLM's mock, or refused by name. SGLang has tests/real_sglang."""
+
+import math
 
 import pytest
 
+from tests.support import mock_server
 from tests.support.cluster import wait_until_async
 from tests.support.external_engine import complete_request, start_request, wait_for_engine_error
 from tests.support.host import RecordingSink, install_version, wait_for_serving_version
 from tests.support.mock_server import (
     GENERATION_CONFIG,
+    VOCABULARY_SIZE,
     compute_output,
     create_weights,
     encode_files,
@@ -37,13 +41,14 @@ async def test_omitted_sampling_fields_are_neutral(server, executor):
     assert server.sampling_parameters["top_p"] == 0.5
 
 
+@pytest.mark.parametrize("server_type", ["vllm", "sglang"])
 async def test_server_that_reports_logprobs_after_temperature_is_refused(
-    host, server, open_executor
+    host, server, server_type, open_executor
 ):
     server.reports_original_logprobs = False
     await install_version(host, 1, encode_files(create_weights(1)))
     async with open_executor() as executor:
-        setting = "--logprobs-mode" if server.server_type == "vllm" else "RETURN_ORIGINAL_LOGPROB=1"
+        setting = "--logprobs-mode" if server_type == "vllm" else "RETURN_ORIGINAL_LOGPROB=1"
         await wait_for_engine_error(executor, setting)
         assert executor.get_refusal() is not None
 
@@ -57,7 +62,7 @@ async def test_fields_that_the_server_would_ignore_are_refused(server, executor)
         "temprature": 0.5,
         "add_special_tokens": True,
         "continue_final_message": True,
-        "regex" if server.server_type == "vllm" else "allowed_token_ids": [1],
+        "regex": [1],
     }
     for name, value in unsupported.items():
         with pytest.raises(InvalidRequestError, match=name):
@@ -70,24 +75,57 @@ async def test_nested_keys_that_the_server_would_ignore_are_refused(server, exec
     json_format = {"type": "json_schema", "json_schema": described}
     structure = {"begin": "<", "schema": schema, "end": ">"}
     tag_format = {"type": "structural_tag", "structures": [structure], "triggers": ["<"]}
+    constraint = {"json": schema, "disable_any_whitespace": False}
     cases = [
         ("response_format", {"type": "json_object", "json_schema": None}, {"schema": schema}),
         ("response_format", {"type": "json_object"}, {"json_schema": described}),
         ("response_format", json_format, {"json_schema": described | {"regex": "a"}}),
         ("response_format", tag_format, {"structures": [structure | {"shema": schema}]}),
+        ("response_format", json_format, {"schema": schema}),
+        ("structured_outputs", constraint, {"disable_any_whitespace": True}),
+        ("structured_outputs", constraint, {"whitespace_pattern": ""}),
+        ("repetition_detection", {"min_count": 2}, {"max_size": 2}),
     ]
-    if server.server_type == "vllm":
-        constraint = {"json": schema, "disable_any_whitespace": False}
-        cases += [
-            ("structured_outputs", constraint, {"disable_any_whitespace": True}),
-            ("structured_outputs", constraint, {"whitespace_pattern": ""}),
-            ("repetition_detection", {"min_count": 2}, {"max_size": 2}),
-        ]
     for name, applied, ignored in cases:
         with pytest.raises(InvalidRequestError, match=f"{name}.{next(iter(ignored))}"):
             start_request(executor, [1], 2, logprobs=False, **{name: applied | ignored})
         sink = await complete_request(executor, [1], 2, logprobs=False, **{name: applied})
         assert sink.outcome == "length"
+
+
+async def test_grammar_is_refused_beside_logprobs(executor):
+    with pytest.raises(InvalidRequestError, match=r"with logprobs.*response_format"):
+        start_request(executor, [1], 2, response_format={"type": "json_object"})
+
+
+async def test_token_id_beyond_the_vocabulary_never_reaches_the_server(server, executor):
+    body_count = len(server.completion_bodies)
+    for fields in ({}, {"prompt_logprobs": 0, "needs_prompt_details": True}):
+        sink = await complete_request(executor, [1, VOCABULARY_SIZE], 2, **fields)
+        assert sink.outcome == "invalid_request"
+    for fields in (
+        {"token_ids": (VOCABULARY_SIZE,), "version": 1},
+        {"stop_token_ids": [VOCABULARY_SIZE]},
+        {"stop_token_ids": [-1]},
+        {"allowed_token_ids": [VOCABULARY_SIZE]},
+        {"logit_bias": {str(VOCABULARY_SIZE): 1}},
+    ):
+        with pytest.raises(InvalidRequestError, match=r"token_id"):
+            start_request(executor, [1], 2, logprobs=False, **fields)
+    assert len(server.completion_bodies) == body_count and not server.is_crashed
+    assert (await complete_request(executor, [VOCABULARY_SIZE - 1], 2)).outcome == "length"
+
+
+@pytest.mark.parametrize("logprob", [math.nan, None])
+async def test_weights_that_give_nan_are_named(host, open_executor, monkeypatch, logprob):
+    def encode_nan_event(body, token_ids, _logprobs, finish_reason):
+        return encode_event(body, token_ids, [logprob], finish_reason)
+
+    encode_event = mock_server._encode_event
+    monkeypatch.setattr(mock_server, "_encode_event", encode_nan_event)
+    await install_version(host, 1, encode_files(create_weights(1)))
+    async with open_executor() as executor:
+        await wait_for_engine_error(executor, "NaN as a logprob")
 
 
 async def test_ignore_eos_is_refused_beside_a_grammar(executor):
@@ -99,42 +137,11 @@ async def test_ignore_eos_is_refused_beside_a_grammar(executor):
     ).outcome == "length"
 
 
-async def test_schema_beside_the_type_is_applied_only_on_sglang(server, executor):
-    schema = {"type": "object", "properties": {"strict": {"type": "integer"}}}
-    short_format = {"type": "json_schema", "schema": schema}
-    refused_format = short_format
-    if server.server_type == "sglang":
-        sink = await complete_request(
-            executor, [1], 2, logprobs=False, response_format=short_format
-        )
-        assert sink.outcome == "length"
-        sent_format = server.sampling_parameters["response_format"]
-        assert sent_format == {
-            "type": "json_schema",
-            "json_schema": {"name": "Schema", "schema": schema},
-        }
-        refused_format = sent_format | short_format
-    with pytest.raises(InvalidRequestError, match=r"response_format\.schema"):
-        start_request(executor, [1], 2, logprobs=False, response_format=refused_format)
-
-
-@pytest.mark.parametrize("server_type", ["vllm"])
 async def test_tool_arguments_that_vllm_would_replace_are_refused(executor):
     for arguments in ('{"city": "Oslo"', "[1]"):
         call = {"type": "function", "function": {"name": "f", "arguments": arguments}}
         with pytest.raises(InvalidRequestError, match="arguments"):
             start_request(executor, "", 4, messages=[{"role": "assistant", "tool_calls": [call]}])
-
-
-@pytest.mark.parametrize("server_type", ["sglang"])
-async def test_fields_that_change_the_logprobs_of_sglang_are_refused_with_logprobs(executor):
-    for fields in ({"logit_bias": {"97": 1}}, {"min_tokens": 2}, {"regex": "a+"}):
-        with pytest.raises(InvalidRequestError, match=f"with logprobs.*{next(iter(fields))}"):
-            start_request(executor, [1], 4, **fields)
-        sink = await complete_request(executor, [1], 4, logprobs=False, **fields)
-        assert sink.outcome == "length"
-    with pytest.raises(InvalidRequestError, match="only one of"):
-        start_request(executor, [1], 4, logprobs=False, regex="a+", ebnf='root ::= "b"')
 
 
 async def test_chat_template_gets_the_requested_conversation(server, executor):
@@ -156,8 +163,7 @@ async def test_chat_template_gets_the_requested_conversation(server, executor):
 async def test_server_is_told_to_stop_at_a_stop_string_and_to_keep_it(server, executor):
     await complete_request(executor, [1], 4, stop="end")
     body = server.completion_bodies[-1]
-    name = "include_stop_str_in_output" if server.server_type == "vllm" else "no_stop_trim"
-    assert (body["stop"], body[name]) == (["end"], True)
+    assert (body["stop"], body["include_stop_str_in_output"]) == (["end"], True)
 
 
 async def test_tools_need_a_chat_template_that_renders_them_in_a_known_format(server, executor):
@@ -173,11 +179,7 @@ async def test_tools_need_a_chat_template_that_renders_them_in_a_known_format(se
         assert sink.outcome == expected_outcome
 
 
-@pytest.mark.parametrize(
-    ("server_type", "is_incremental"), [("vllm", False), ("sglang", False), ("sglang", True)]
-)
-async def test_alternatives_and_prompt_logprobs(host, server, open_executor, is_incremental):
-    server.settings["incremental_streaming_output"] = is_incremental
+async def test_alternatives_and_prompt_logprobs(host, open_executor):
     token_ids, logprobs = compute_output(create_weights(1), [1], 6)
     tops = [list_alternatives(*item, 3) for item in zip(token_ids, logprobs, strict=True)]
     await install_version(host, 1, encode_files(create_weights(1)))
@@ -198,6 +200,7 @@ async def test_tokenization_generates_nothing(server, executor):
     assert (sink.outcome, server.completion_bodies) == ("length", [])
 
 
+@pytest.mark.parametrize("server_type", ["vllm", "sglang"])
 async def test_samples_of_a_group_wait_for_the_first_prefill(server, executor):
     server.step_gate.clear()
     sinks = [start_request(executor, [1] * 32, 2, group_id="a", seed=i)[1] for i in range(3)]

@@ -6,7 +6,6 @@ from pathlib import Path
 import pytest
 
 from tests.support.cluster import wait_until_async
-from tests.support.engine_assignments import assign_engine
 from tests.support.external_engine import complete_request, start_request
 from tests.support.host import install_version, wait_for_serving_version
 from tests.support.mock_server import (
@@ -17,12 +16,14 @@ from tests.support.mock_server import (
     encode_files,
     tokenize_text,
 )
+from tests.support.worker_targets import set_target
 from weightcast.engines.external import model
 from weightcast.errors import InvalidRequestError, RequestRefusedError
 
 PROMPT = [index % 251 for index in range(300)]
 PROBE_COUNT = 3  # Requests after each load.
-FIRST_RELOAD_COUNTS = {"vllm": 1, "sglang": 2}  # Loads of a worker's first version on a server.
+
+pytestmark = pytest.mark.parametrize("server_type", ["vllm", "sglang"])
 
 
 async def install_weights(host, version: int, seed: int | None = None) -> None:
@@ -109,14 +110,11 @@ async def test_a_b_a_reproduces_a_and_equal_weights_reload(host, open_executor):
 
 
 @pytest.mark.parametrize(
-    ("server_type", "fault", "cause"),
+    ("fault", "cause"),
     [
-        ("sglang", "nothing", "loaded nothing"),
-        ("sglang", "partial", "did not load tensors lm_head.weight, model.layers.0.mlp.up.weight:"),
-        ("sglang", "uninitialized", "values in tensors model.layers.0.input_layernorm.weight"),
-        ("vllm", "nothing", f"other values in tensors {', '.join(sorted(TENSOR_NAMES))}"),
-        ("vllm", "partial", "other values in tensors lm_head.weight, model.layers.0.mlp.up.weight"),
-        ("vllm", "uninitialized", f"other values in tensors {', '.join(sorted(TENSOR_NAMES))}"),
+        ("nothing", f"other values in tensors {', '.join(sorted(TENSOR_NAMES))}"),
+        ("partial", "other values in tensors lm_head.weight, model.layers.0.mlp.up.weight"),
+        ("uninitialized", f"other values in tensors {', '.join(sorted(TENSOR_NAMES))}"),
     ],
 )
 async def test_acknowledged_reload_is_verified(host, server, open_executor, fault, cause):
@@ -165,9 +163,7 @@ async def test_restart_between_health_checks_yields_no_token(
         later = [start_request(executor, PROMPT, 4)[1] for _ in range(8)]
         assert {await sink.wait_for_outcome() for sink in running + later} == {"worker_lost"}
         assert not any(sink.token_ids for sink in later)
-        await wait_until_async(
-            lambda: server.reload_count == 2 * FIRST_RELOAD_COUNTS[server.server_type]
-        )
+        await wait_until_async(lambda: server.reload_count == 2)
         await wait_for_serving_version(executor, 5)
         await check_output(executor, 5)
 
@@ -193,7 +189,7 @@ async def test_restart_after_the_weight_check_fails_the_load(host, server, open_
     server._clear_cache = restart_once
     async with open_executor() as executor:
         await serve_weights(host, executor, 5)
-        assert server.reload_count == 2 * FIRST_RELOAD_COUNTS[server.server_type]
+        assert server.reload_count == 2
         await check_output(executor, 5)
 
 
@@ -225,7 +221,7 @@ async def test_requests_are_handed_off_before_the_reload(host, server, open_exec
         _, sink = start_request(executor, PROMPT, 1 << 20, can_hand_off=True)
         await wait_until_async(lambda: sink.token_ids)
         await serve_weights(host, executor, 2)
-        assert (sink.outcome, executor.get_state().handoff_count) == ("version_evicted", 1)
+        assert (sink.outcome, executor.get_state().counters.handoff_count) == ("version_evicted", 1)
         assert sink.token_ids == compute_output(create_weights(1), PROMPT, len(sink.token_ids))[0]
 
 
@@ -236,8 +232,7 @@ async def test_failed_reload_serves_neither_version(host, server, open_executor)
         await install_weights(host, 2)
         eviction = asyncio.create_task(host.evict(1, 0.01))
         await wait_for_refusal(executor, "returned status=")
-        await wait_until_async(lambda: len(server.was_previous_directory_present) >= 2)
-        assert set(server.was_previous_directory_present) == {True}
+        await wait_until_async(lambda: server.reload_count >= 3)
         assert len(server.completion_bodies) == PROBE_COUNT
         server.reload_fault = None
         await wait_for_serving_version(executor, 2)
@@ -285,19 +280,41 @@ async def test_server_that_stops_generating_is_reloaded(host, server, open_execu
         await wait_for_serving_version(executor, 1)
 
 
+@pytest.mark.parametrize("can_hand_off", [False, True])
+async def test_one_internal_error_is_no_crash(host, server, open_executor, can_hand_off):
+    async with open_executor() as executor:
+        await serve_weights(host, executor, 1)
+        server.step_gate.clear()
+        _, sink = start_request(executor, PROMPT, 4, can_hand_off=can_hand_off)
+        await asyncio.sleep(0.2)  # The request reaches the server's queue.
+        server.internal_error_count = 1
+        assert await sink.wait_for_outcome() in ("server_lost", "worker_lost")
+
+
+async def test_unrelated_requests_resume_after_the_engine_is_killed(host, server, open_executor):
+    async with open_executor() as executor:
+        await serve_weights(host, executor, 1)
+        server.step_gate.clear()
+        sinks = [start_request(executor, [index], 4, can_hand_off=True)[1] for index in range(3)]
+        await asyncio.sleep(0.2)  # The requests reach the server's queue.
+        server.is_crashed = True  # vLLM answers alike after a crash and after SIGKILL.
+        for sink in sinks:
+            assert await sink.wait_for_outcome() in ("server_lost", "worker_lost")
+
+
 async def test_keeper_serves_its_version_without_a_slot(host, server, open_executor):
     async with open_executor() as executor:
         await serve_weights(host, executor, 1)
-        await assign_engine(host, executor, "keep", 1)
+        await set_target(host, executor, 2, 1)
         for version in range(2, 6):
             await install_weights(host, version)
             await asyncio.wait_for(host.evict(1, 500.0), 60)
             await check_output(executor, 1, version=1)
         assert "in-flight requests only" in str(executor.get_refusal())
         await install_weights(host, 6)
-        await assign_engine(host, executor, "reload", 1)
+        await set_target(host, executor, 6)
         await wait_for_serving_version(executor, 6)
-        assert server.reload_count == FIRST_RELOAD_COUNTS[server.server_type] + 1
+        assert server.reload_count == 2
 
 
 async def test_resumed_output_equals_the_uninterrupted_one(host, server, open_executor):
@@ -332,4 +349,4 @@ async def test_invalid_requests_leave_the_server_in_service(host, server, open_e
         sink = await complete_request(executor, [1 << 20], 4)
         assert sink.outcome == "invalid_request"
         await check_output(executor, 1, echo=False, best_of=1)
-        assert server.reload_count == FIRST_RELOAD_COUNTS[server.server_type]
+        assert server.reload_count == 1

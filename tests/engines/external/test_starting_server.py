@@ -23,10 +23,18 @@ async def test_unreachable_server_does_not_fail_wait_for_fleet(tmp_path, host, l
     assert (readiness.failed_count, readiness.causes) == (0, {message: 1})
 
 
+@pytest.mark.parametrize(("is_unreachable", "expected_seconds"), [(True, 4.0), (False, 30.0)])
+def test_starting_server_is_retried_sooner_than_a_failing_one(is_unreachable, expected_seconds):
+    failures = LoadFailures()
+    for _ in range(10):
+        failures.record_failure(1, "failed", is_unreachable=is_unreachable)
+    assert failures.unresolved.retry_delay_seconds == expected_seconds
+
+
 def test_version_that_has_ended_its_server_stays_failed():
     failures = LoadFailures()
     failures.record_failure(1, "disconnected")
     failures.record_failure(1, "cannot connect", is_unreachable=True)
-    assert not failures.is_engine_unreachable
+    assert not failures.unresolved.is_unreachable
     failures.record_failure(2, "cannot connect", is_unreachable=True)
-    assert failures.is_engine_unreachable
+    assert failures.unresolved.is_unreachable

@@ -1,4 +1,4 @@
-"""Server processes that start slowly or never, on a host with the real retention controller."""
+"""Server processes that start slowly or never, on a host with the real retention cache."""
 
 import asyncio
 import shlex
@@ -11,7 +11,7 @@ from tests.support.cluster import wait_until_async
 from tests.support.external_engine import complete_request, run_external_executor, start_request
 from tests.support.host import install_version, open_host, wait_for_serving_version
 from tests.support.mock_server import compute_output, create_weights, encode_files
-from weightcast.agent import retention
+from weightcast.agent import slot_cache
 from weightcast.system.tasks import cancel_tasks
 
 # The server of a version exits at once if that has a file `invalid`, and waits for the gate file.
@@ -24,7 +24,7 @@ SCRIPT = (
 @pytest.mark.parametrize("is_busy", [False, True])
 async def test_version_serves_until_it_is_four_behind(tmp_path, monkeypatch, is_busy):
     monkeypatch.setenv("PYTHONPATH", str(Path(__file__).parents[3]))
-    monkeypatch.setattr(retention, "IDLE_RETIREMENT_SECONDS", 0.0)
+    monkeypatch.setattr(slot_cache, "PLAN_DELAY_SECONDS", 0.0)
     (gate_path := tmp_path / "gate").touch()
     arguments = f"{gate_path} {{directory}} --uds {{socket}} --served-model-name {{name}}"
     options = {"server_type": "vllm", "command": f"sh -c {shlex.quote(SCRIPT)} {arguments}"}
@@ -34,7 +34,7 @@ async def test_version_serves_until_it_is_four_behind(tmp_path, monkeypatch, is_
     ):
 
         async def publish_version(version: int, extra_files: dict[str, bytes]) -> None:
-            await controller.free_slot()
+            await cache.free_slot()
             files = encode_files(create_weights(version)) | extra_files
             await install_version(host, version, files)
 
@@ -44,8 +44,8 @@ async def test_version_serves_until_it_is_four_behind(tmp_path, monkeypatch, is_
             sink = await complete_request(executor, [1], 4)
             assert sink.token_ids == compute_output(create_weights(version), [1], 4)[0]
 
-        controller = retention.RetentionController(host, reload_version=None)
-        task = asyncio.create_task(controller.run())
+        cache = slot_cache.SlotCache(host, fill_slot=None)
+        task = asyncio.create_task(cache.run())
         try:
             await publish_version(1, {})
             await wait_for_serving_version(executor, 1)

@@ -1,4 +1,4 @@
-"""A vLLM or SGLang server gets requests only if it has exactly the tensors of a version."""
+"""A server gets requests only if it has exactly the tensors of a version."""
 
 import contextlib
 import json
@@ -8,8 +8,8 @@ from pathlib import Path
 import pytest
 import transformers
 
+from tests.support import mock_server
 from tests.support.cluster import wait_until_async
-from tests.support.engine_assignments import assign_engine
 from tests.support.external_engine import (
     complete_request,
     run_external_executor,
@@ -26,7 +26,8 @@ from tests.support.mock_server import (
     encode_files,
     encode_tensors,
 )
-from weightcast.engines.external.initial_checkpoint import check_initial_checkpoint
+from tests.support.worker_targets import set_target
+from weightcast.engines.external.checks.initial_checkpoint import check_initial_checkpoint
 from weightcast.errors import InvalidWeightsError
 from weightcast.tensors.input_files import InputFiles
 from weightcast.tensors.source import read_segment
@@ -44,8 +45,6 @@ TIED_WEIGHTS = remove_tensor(WEIGHTS, HEAD_NAME)
 with_tied_model = pytest.mark.parametrize(
     "initial_weights", [remove_tensor(create_weights(0), HEAD_NAME)], ids=["tied"]
 )
-on_vllm = pytest.mark.parametrize("server_type", ["vllm"])
-on_sglang = pytest.mark.parametrize("server_type", ["sglang"])
 
 
 async def check_served(executor, weights, version: int = 1) -> None:
@@ -95,27 +94,13 @@ async def test_checkpoint_and_its_state_dict_have_one_configuration(host, server
         await check_served(executor, WEIGHTS)
         await install_version(host, 2, encode_files(create_weights(2)))
         await check_served(executor, create_weights(2), version=2)
-    # SGLang loads other names twice, as it does the first ones.
-    assert server.reload_count == {"vllm": 2, "sglang": 4}[server.server_type]
+    assert server.reload_count == 2
 
 
-@on_vllm
 async def test_server_without_the_plugin_is_refused_untouched(server, check_refused):
     server.has_plugin = False
     await check_refused(encode_files(WEIGHTS), "start vLLM with --load-format weightcast")
     assert server.pause_count == 0
-
-
-@on_vllm
-async def test_patch_has_a_base_only_while_the_server_has_that_version(host, server, open_executor):
-    async with open_executor() as executor:
-        for version in (1, 2):
-            await install_version(host, version, encode_files(create_weights(version)))
-            await check_served(executor, create_weights(version), version)
-        server.restart()
-        await wait_until_async(lambda: server.reload_count == 3)
-    bases = [request.base_directory for request in server.update_requests]
-    assert bases == [None, server.update_requests[0].directory, None]
 
 
 @with_tied_model
@@ -130,10 +115,14 @@ async def test_tied_server_takes_only_an_output_head_that_is_a_copy(host, open_e
 @with_tied_model
 async def test_embedding_that_is_only_an_alias_is_named(check_refused):
     content = encode_tensors(remove_tensor(WEIGHTS, EMBEDDING_NAME), {EMBEDDING_NAME: HEAD_NAME})
-    await check_refused({"model.safetensors": content}, f"server's tensors {EMBEDDING_NAME}")
+    files = encode_files(WEIGHTS) | {"model.safetensors": content}
+    await check_refused(files, f"server's tensors {EMBEDDING_NAME}")
 
 
-@on_vllm
+async def test_version_without_a_vocabulary_size_is_refused(check_refused):
+    await check_refused(encode_files(WEIGHTS) | {"config.json": b"{}"}, "needs vocab_size")
+
+
 async def test_content_of_renamed_tensors_is_compared(host, server, open_executor):
     server.name_prefix = "language_model."
     async with open_executor() as executor:
@@ -144,28 +133,13 @@ async def test_content_of_renamed_tensors_is_compared(host, server, open_executo
         await wait_for_engine_error(executor, f"language_model.{NORM_NAME}")
 
 
-@on_sglang
-async def test_reload_that_cannot_be_verified_is_refused_by_default(host, open_executor):
-    async with open_executor(allows_unverified_reload=False) as executor:
-        await install_version(host, 1, encode_files(WEIGHTS))
-        message = await wait_for_engine_error(executor, "--allow-unverified-reload")
-        assert EMBEDDING_NAME in message and NORM_NAME not in message
-
-
-@on_sglang
-@pytest.mark.parametrize("initial_weights", [remove_tensor(create_weights(0), NORM_NAME)])
-async def test_content_check_that_compares_nothing_fails(check_refused):
-    await check_refused(encode_files(remove_tensor(WEIGHTS, NORM_NAME)), "no normalization weight")
-
-
 async def test_partly_loaded_tensor_is_refused_until_the_server_restarts(
     host, server, open_executor
 ):
     server.reload_fault = "partial_tensor"
     await install_version(host, 1, encode_files(WEIGHTS))
     async with open_executor() as executor:
-        cause = {"vllm": "other values", "sglang": "restart the server"}[server.server_type]
-        assert MLP_NAME in await wait_for_engine_error(executor, cause)
+        assert MLP_NAME in await wait_for_engine_error(executor, "other values")
         server.reload_fault = None
         server.restart()
         await check_served(executor, WEIGHTS)
@@ -189,13 +163,14 @@ async def test_stopped_worker_does_not_leave_the_server_paused(host, server, ope
 
 
 CONFIGURATION = {"hidden_size": 8, "rope_theta": 1e4, "rope_scaling": None, "eos_token_id": 2}
+CONFIGURATION |= mock_server.CONFIGURATION
 
 
 def encode_configuration(**settings) -> dict[str, bytes]:
     """Return CONFIGURATION as a later release of transformers saves it."""
     rope = {"rope_theta": 1e4, "rope_type": "default"}
     saved = {"hidden_size": 8, "rope_parameters": rope, "use_cache": False, "eos_token_id": [2]}
-    return {"config.json": json.dumps(saved | settings).encode()}
+    return {"config.json": json.dumps(mock_server.CONFIGURATION | saved | settings).encode()}
 
 
 @pytest.mark.parametrize(
@@ -227,19 +202,21 @@ async def test_initial_checkpoint_that_cannot_be_read_is_named(server, check_ref
     await check_refused(encode_files(WEIGHTS), "checkpoint='organization/model'")
 
 
+@pytest.mark.parametrize("server_type", ["vllm", "sglang"])
 async def test_old_release_is_refused_before_it_is_paused(server, check_refused):
-    server.release = {"vllm": "0.28.0+cpu", "sglang": "0.5.23.post1"}[server.server_type]
+    server.release = {"vllm": "0.28.0+cpu", "sglang": "1.0.1.post1"}[server.server_type]
     await check_refused(encode_files(WEIGHTS), f"release='{server.release}'; upgrade it")
     assert (server.pause_count, server.label) == (0, "default")
 
 
-@on_sglang
+@pytest.mark.parametrize("server_type", ["sglang"])
 @pytest.mark.parametrize(
     ("settings", "cause"),
     [
         ({"tokenizer_worker_num": 2}, "--tokenizer-worker-num"),
         ({"allow_auto_truncate": True}, "--allow-auto-truncate"),
         ({"speculative_algorithm": "EAGLE"}, "ignores seeds"),
+        ({"elastic_ep_backend": "mooncake"}, "--elastic-ep-backend"),
         ({"lora_strict_loading": False}, "--lora-strict-loading"),
     ],
 )
@@ -249,13 +226,15 @@ async def test_setting_that_gives_wrong_results_is_named(server, check_refused, 
 
 
 def encode_adapter(*names: str) -> dict[str, bytes]:
-    return {"adapter_model.safetensors": encode_tensors(dict.fromkeys(names, OTHER_DATA))}
+    return {
+        "adapter_model.safetensors": mock_server.encode_factors(dict.fromkeys(names, OTHER_DATA))
+    }
 
 
 @pytest.mark.parametrize(
     ("files", "cause"),
     [
-        (encode_files(WEIGHTS), "files model.safetensors:"),
+        (encode_files(WEIGHTS), "not model.safetensors:"),
         ({"adapter_config.json": b"["}, "adapter_config.json is not valid JSON"),
         ({"adapter_config.json": b'{"use_dora": true}'}, "use_dora"),
         (encode_adapter(*ADAPTER_TENSOR_NAMES[:3]), ADAPTER_TENSOR_NAMES[2]),
@@ -267,16 +246,9 @@ async def test_adapter_that_would_be_applied_in_part_is_named(check_refused, fil
     await check_refused(encode_adapter_files(WEIGHTS) | files, cause, loads_adapters=True)
 
 
-@on_vllm
 async def test_adapter_for_a_model_without_the_multimodal_wrapper_is_named(server, check_refused):
     server.name_prefix = "language_model."
     await check_refused(encode_adapter_files(WEIGHTS), MLP_NAME, loads_adapters=True)
-
-
-@on_sglang
-async def test_adapter_scaling_that_sglang_ignores_is_named(check_refused):
-    files = encode_adapter_files(WEIGHTS) | {"adapter_config.json": b'{"use_rslora": true}'}
-    await check_refused(files, "use_rslora", loads_adapters=True)
 
 
 async def test_version_that_is_no_adapter_leaves_the_old_one_under_its_own_version(
@@ -291,34 +263,21 @@ async def test_version_that_is_no_adapter_leaves_the_old_one_under_its_own_versi
         await check_served(executor, WEIGHTS, version=1)
 
 
-async def test_server_process_that_skips_a_tensor_gets_no_request(
-    tmp_path, host, server_type, monkeypatch
-):
-    """SGLang's loader skips fused experts. vLLM's would fail, so it is given no such tensor."""
+async def test_server_process_that_skips_a_tensor_gets_no_request(tmp_path, host, monkeypatch):
     monkeypatch.setenv("PYTHONPATH", str(Path(__file__).parents[3]))
-    arguments = f"--server-type {server_type} --uds {{socket}} --served-model-name {{name}}"
+    arguments = "--uds {socket} --served-model-name {name}"
     command = f"{sys.executable} -m tests.support.mock_server {{directory}} {arguments}"
     experts_name = "model.layers.0.mlp.experts.w2_weight"
-    configuration = {"parameters": [*TENSOR_NAMES[:3], experts_name, HEAD_NAME]}
-    experts = (
-        {"model.layers.0.mlp.experts.down_proj": OTHER_DATA} if server_type == "sglang" else {}
-    )
-    files = encode_files(WEIGHTS | experts) | {"config.json": json.dumps(configuration).encode()}
-    async with run_external_executor(
-        tmp_path, server_type=server_type, command=command
-    ) as executor:
+    configuration = mock_server.CONFIGURATION | {
+        "parameters": [*TENSOR_NAMES[:3], experts_name, HEAD_NAME]
+    }
+    files = encode_files(WEIGHTS) | {"config.json": json.dumps(configuration).encode()}
+    async with run_external_executor(tmp_path, server_type="vllm", command=command) as executor:
         await install_version(host, 1, encode_files(WEIGHTS))
         await check_served(executor, WEIGHTS)
         await install_version(host, 2, files)
         await wait_for_engine_error(executor, experts_name)
         await check_served(executor, WEIGHTS, version=1)
-
-
-@on_sglang
-async def test_buffer_that_may_derive_from_the_initial_weights_is_named(server, check_refused):
-    server.buffers[name := "model.layers.0.router.norm.weight"] = OTHER_DATA
-    await check_refused(encode_files(WEIGHTS), f"buffers {name} are")
-    assert server.pause_count == 0
 
 
 @pytest.mark.parametrize("fault", ["unbound", "other base", "other values", "reloaded"])
@@ -354,7 +313,9 @@ async def test_adapter_requires_the_settings_of_its_base_model(
     with contextlib.closing(InputFiles()) as inputs:
         files |= {file.name: read_segment(file, file.length) for file in inputs.open_files(adapter)}
     assert b"secret" not in files["base_model.json"]
-    Path(server.checkpoint, "config.json").write_text(json.dumps(server_settings))
+    Path(server.checkpoint, "config.json").write_text(
+        json.dumps(mock_server.CONFIGURATION | server_settings)
+    )
     if cause:
         await check_refused(files, cause, loads_adapters=True)
     else:
@@ -373,7 +334,6 @@ async def test_adapter_requires_the_settings_of_its_base_model(
         ({}, {"post_processor": {"single": [{"SpecialToken": {"id": "<s>"}}]}}, "tokens around"),
     ],
 )
-@on_vllm
 async def test_later_version_may_change_only_the_form_of_its_settings(
     host, open_executor, server, settings, tokenizer, cause
 ):
@@ -396,22 +356,20 @@ async def test_later_version_may_change_only_the_form_of_its_settings(
         await wait_for_engine_error(executor, f" in {cause}")
 
 
-@on_vllm
-async def test_patch_is_prepared_while_the_worker_waits_for_its_permit(host, server, open_executor):
+async def test_patch_is_prepared_while_the_worker_waits_for_its_turn(host, server, open_executor):
     async with open_executor() as executor:
         await install_version(host, 1, encode_files(WEIGHTS))
         await check_served(executor, WEIGHTS)
-        await assign_engine(host, executor, "wait")
+        await set_target(host, executor, 2, 1, surplus_versions=(1,))
         for version in (2, 3):
             await install_version(host, version, encode_files(create_weights(version)))
             await wait_until_async(lambda count=version: len(server.query_requests) == count)
         _, superseded, prepared = server.query_requests
         await check_served(executor, WEIGHTS)
-        await assign_engine(host, executor, "reload", 1)
+        await set_target(host, executor, 3)
         await check_served(executor, create_weights(3), version=3)
     update = server.update_requests[-1]
     assert update.preparation_id == prepared.preparation_id != superseded.preparation_id
-    assert prepared.base_directory == server.update_requests[0].directory
 
 
 @pytest.mark.parametrize(

@@ -25,6 +25,7 @@ from weightcast.system.directories import sync_directory
 from weightcast.system.randomness import private_random
 
 if TYPE_CHECKING:
+    from obstore import ObjectMeta
     from obstore.store import ObjectStore
 
 logger = logging.getLogger(__name__)
@@ -35,8 +36,10 @@ URL_FORMS = "s3://BUCKET/PREFIX, gs://BUCKET/PREFIX, az://CONTAINER/PREFIX or fi
 ROOT_PREFIX = "weightcast-archive/"  # Nothing outside it is listed, read, written or removed.
 REGISTRATION_PREFIX = "clusters"  # Every archive has a few small objects here.
 DEFAULT_REQUEST_TIMEOUT_SECONDS = 20.0
+LIBRARY_RETRY_COUNT = 10
 LIBRARY_RETRY_SECONDS = 5.0  # The library retries throttling, server errors and lost connections.
 PAGE_OBJECT_COUNT = 1000
+WRITE_TIME_RESOLUTION_SECONDS = 1.0  # Of S3 and Azure.
 MIN_RETRY_DELAY_SECONDS = 0.2
 MAX_RETRY_DELAY_SECONDS = 5.0
 # The library gives these no class of their own in a listing, or on a directory.
@@ -129,6 +132,7 @@ class Bucket:
                 client_options={"allow_http": True, "timeout": timeout},
                 retry_config={
                     "backoff": {"max_backoff": timedelta(seconds=1)},
+                    "max_retries": LIBRARY_RETRY_COUNT,
                     "retry_timeout": timedelta(seconds=LIBRARY_RETRY_SECONDS),
                 },
             )
@@ -219,15 +223,34 @@ class Bucket:
                 self._read_object(f"{REGISTRATION_PREFIX}/{min(names)}")
         raise ChecksumMismatchError(f"{cause}; other objects are readable")
 
-    def list_objects(self, prefix: str) -> dict[str, int]:
-        """Return the size of each object under `prefix`, by the rest of its name."""
-        return {name: size for page in self._list_pages(prefix) for name, size in page.items()}
+    def list_objects(self, prefix: str, after_name: str = "") -> dict[str, int]:
+        """Return the size of each object under `prefix`, by the rest of its name.
 
-    def _list_pages(self, prefix: str) -> Iterator[dict[str, int]]:
+        It skips the names up to `after_name`.
+        """
+        return {name: item["size"] for name, item in self._list_items(prefix, after_name)}
+
+    def list_write_times(self, prefix: str) -> dict[str, int]:
+        """Return when the storage wrote each object, in milliseconds, by the rest of its name.
+
+        That tells a write from its late duplicate. A directory has no duplicates, and gives 0.
+        """
+        return {
+            name: 0 if self.is_directory else round(1000 * item["last_modified"].timestamp())
+            for name, item in self._list_items(prefix)
+        }
+
+    def _list_items(self, prefix: str, after_name: str = "") -> Iterator[tuple[str, "ObjectMeta"]]:
         name_offset = len(ROOT_PREFIX + prefix) + 1
+        for page in self._list_pages(prefix, after_name):
+            yield from ((item["path"][name_offset:], item) for item in page)
+
+    def _list_pages(self, prefix: str, after_name: str) -> Iterator[Sequence["ObjectMeta"]]:
+        offset = f"{ROOT_PREFIX}{prefix}/{after_name}" if after_name else None
         with self._convert_errors("list"):
-            for items in self._store.list(ROOT_PREFIX + prefix, chunk_size=PAGE_OBJECT_COUNT):
-                yield {item["path"][name_offset:]: item["size"] for item in items}
+            yield from self._store.list(
+                ROOT_PREFIX + prefix, offset=offset, chunk_size=PAGE_OBJECT_COUNT
+            )
 
     def list_prefixes(self, prefix: str) -> list[str]:
         """Return the next name component of the objects under `prefix`. Some may be empty."""

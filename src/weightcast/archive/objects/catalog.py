@@ -4,7 +4,8 @@ import asyncio
 import contextlib
 import logging
 import threading
-from collections.abc import Callable, Collection, Iterable, Iterator
+from collections import deque
+from collections.abc import Awaitable, Callable, Collection, Iterable, Iterator
 from functools import lru_cache
 from typing import ParamSpec, TypeVar
 
@@ -38,6 +39,7 @@ from weightcast.format.digest import hash_chunk
 from weightcast.format.encoding import Encoding
 from weightcast.format.manifest import ChunkLayout, validate_manifest
 from weightcast.store.interface import PayloadHeader
+from weightcast.system.idle import create_executor
 from weightcast.system.tasks import run_all
 
 logger = logging.getLogger(__name__)
@@ -45,7 +47,9 @@ logger = logging.getLogger(__name__)
 Parameters = ParamSpec("Parameters")
 ResultT = TypeVar("ResultT")
 
-REQUEST_THREAD_COUNT = 16
+REQUEST_THREAD_COUNT = 48  # They start on demand.
+# Of one call on many packs. Each has up to two requests, so other calls find free threads.
+MAX_CONCURRENT_PACK_COUNT = 12
 MAX_REBUILD_COUNT = 8  # At a time. They mostly wait for the storage.
 LOADING_CAUSE = "the origin is reading the archive's indexes"
 CACHED_INDEX_COUNT = 96  # More than two chains.
@@ -61,11 +65,25 @@ class _StoredIndex(PackIndex):
         return [self.read_record(index) for index in range(chunk_count)]
 
 
+async def _process_packs(
+    process: Callable[[PackName], Awaitable[None]], names: Iterable[PackName]
+) -> None:
+    """Start on `names` in order, with at most MAX_CONCURRENT_PACK_COUNT in progress."""
+    queue = deque(names)
+
+    async def process_queue() -> None:
+        while queue:
+            await process(queue.popleft())
+
+    await run_all([process_queue() for _ in range(min(len(queue), MAX_CONCURRENT_PACK_COUNT))])
+
+
 class ObjectCatalog(PackCatalog):
     """Call the coroutines on one event loop. The other methods block, and are thread-safe."""
 
     def __init__(self, bucket: Bucket, *, restores_indexes: bool = False) -> None:
         super().__init__(REQUEST_THREAD_COUNT, MAX_REBUILD_COUNT, on_corruption=lambda: None)
+        self.prefetch_pool = self._prefetch_pool = create_executor(REQUEST_THREAD_COUNT, "prefetch")
         self.bucket = bucket
         self.is_loading = False  # While the owner sets it, an unknown pack may yet be stored.
         self.names: dict[str, PackName] = {}  # Of `packs`. A full copy replaces its upload.
@@ -89,6 +107,13 @@ class ObjectCatalog(PackCatalog):
         """A cancellation does not wait for the call, which must write to no shared buffer."""
         return await asyncio.wrap_future(self.executor.submit(function, *arguments, **options))
 
+    def close(self) -> None:
+        """End the threads without waiting for a request in progress, and free the caches."""
+        self.executor.shutdown(wait=False, cancel_futures=True)
+        self._prefetch_pool.shutdown(wait=False, cancel_futures=True)
+        self._read_index.cache_clear()
+        self.last_chunks.clear()
+
     async def list_indexes(self) -> tuple[list[PackName], list[PackName]]:
         """Return the complete packs and the tombstones, and forget the removed packs."""
         known_names = set(self.stored_packs)
@@ -103,7 +128,7 @@ class ObjectCatalog(PackCatalog):
         return sorted(complete_names), [name for name in names if name not in complete_names]
 
     async def load_packs(self, names: Iterable[PackName]) -> None:
-        await run_all(self._load_pack(name) for name in names if name not in self.stored_packs)
+        await _process_packs(self._load_pack, (n for n in names if n not in self.stored_packs))
 
     async def load_full_copy(self, update_id: str) -> None:
         """Load the full copy of a loaded upload, if there is one by now."""
@@ -136,6 +161,11 @@ class ObjectCatalog(PackCatalog):
             await self.load_packs([name for name in names if name.update_id == next_update_id])
             pack = self.packs.get(next_update_id or "")
             next_update_id = pack.summary.base_update_id if pack else None
+
+    async def check_chain(self, update_id: str) -> None:
+        """Call `check_objects` for each pack that rebuilds `update_id`."""
+        chain = self.get_chain(update_id) or ()
+        await _process_packs(self.check_objects, [self.names[p.summary.update_id] for p in chain])
 
     async def check_objects(self, name: PackName) -> None:
         """Mark the pack as corrupt if one of its objects has been removed or truncated."""

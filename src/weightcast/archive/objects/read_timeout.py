@@ -1,12 +1,16 @@
 """A timeout for the reads of a directory archive, whose system calls have none."""
 
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import Future, wait
 from functools import partial
+from typing import TYPE_CHECKING
 
 from weightcast.archive.objects.bucket import Bucket, ResultT
 from weightcast.errors import StorageUnavailableError
 from weightcast.system.threads import ThreadLimitError, start_daemon_thread
+
+if TYPE_CHECKING:
+    from obstore import ObjectMeta
 
 WAIT_STEP_COUNT = 10  # A pause of the process, as after Ctrl-Z, consumes one step of the timeout.
 
@@ -26,8 +30,8 @@ class _ReadTimeoutBucket(Bucket):
     def list_prefixes(self, prefix: str) -> list[str]:
         return self._run_with_timeout(partial(super().list_prefixes, prefix))
 
-    def _list_pages(self, prefix: str) -> Iterator[dict[str, int]]:
-        pages = super()._list_pages(prefix)
+    def _list_pages(self, prefix: str, after_name: str) -> Iterator[Sequence["ObjectMeta"]]:
+        pages = super()._list_pages(prefix, after_name)
         while (page := self._run_with_timeout(lambda: next(pages, None))) is not None:
             yield page
 

@@ -12,10 +12,11 @@ from weightcast.archive.objects.catalog import MAX_REBUILD_COUNT, ObjectCatalog
 from weightcast.archive.objects.log import ArchivedLog
 from weightcast.archive.objects.packs import SEGMENT_PREFIX, PackName, parse_pack_names
 from weightcast.archive.objects.read_timeout import add_read_timeout
+from weightcast.archive.objects.registry import read_stored_registry
 from weightcast.archive.objects.revocations import list_revoked_versions
 from weightcast.archive.reader import ProgressCallback
 from weightcast.archive.rebuild import PackSource, read_pack_schema
-from weightcast.broadcast.state.masks import ALL_CHUNKS
+from weightcast.broadcast.state.masks import ALL_CHUNKS, create_stripe, iterate_indexes
 from weightcast.errors import (
     ChecksumMismatchError,
     ConfigurationError,
@@ -28,7 +29,8 @@ from weightcast.format.encoding import Encoding
 from weightcast.format.manifest import ChunkLayout, ChunkRange, Manifest
 from weightcast.format.safetensors import Schema
 from weightcast.format.version_data import VersionData
-from weightcast.log.entry import LogEntry
+from weightcast.log.entry import LogEntry, require_version
+from weightcast.log.registry import Registry
 from weightcast.store.content import ContentStore
 from weightcast.store.interface import ChunkSink, FileRange, PayloadHeader
 from weightcast.system.tasks import run_all, run_in_thread
@@ -39,31 +41,40 @@ ResultT = TypeVar("ResultT")
 
 
 class ObjectLogReader:
-    """An EntryReader. It keeps the head version that it first finds."""
+    """An EntryReader. It keeps the head version that it first finds.
+
+    `timeout_seconds` bounds a wait for origins. Each request to the storage has its own.
+    """
 
     def __init__(self, bucket: Bucket) -> None:
         self._bucket = add_read_timeout(bucket)
         self._log = ArchivedLog(self._bucket)
         self._head_version: int | None = None
 
-    async def read_head(self) -> LogEntry | None:
+    async def read_head(self, *, timeout_seconds: float = 0.0) -> LogEntry | None:
         version = await self._read_head_version()
         return await self.read_entry(version) if version else None
 
-    async def read_entry(self, version: int) -> LogEntry:
+    async def read_entry(self, version: int, *, timeout_seconds: float = 0.0) -> LogEntry:
         if not 1 <= version <= (head_version := await self._read_head_version()):
             raise VersionUnavailableError(
                 f"version {version} is not published; the archive has {head_version=}"
             )
-        return (await asyncio.to_thread(self._log.read_entries, range(version, version + 1)))[0]
+        (entry,) = await asyncio.to_thread(self._log.read_entries, range(version, version + 1))
+        return require_version(entry, version)
 
     async def read_entries(self, *, timeout_seconds: float) -> list[LogEntry]:
-        """`timeout_seconds` bounds a wait for origins. Each request to the storage has its own."""
         versions = range(1, await self._read_head_version() + 1)
         return await asyncio.to_thread(self._log.read_entries, versions)
 
     async def read_revoked_versions(self) -> set[int]:
         return await asyncio.to_thread(list_revoked_versions, self._bucket)
+
+    async def read_registry(self, *, timeout_seconds: float = 0.0) -> Registry:
+        """Call it first: a tag that is read after the head may name a later version."""
+        registry = (await asyncio.to_thread(read_stored_registry, self._bucket)).registry
+        await self._read_head_version()
+        return registry
 
     async def _read_head_version(self) -> int:
         if self._head_version is None:
@@ -89,6 +100,9 @@ class ObjectReader:
     def __init__(self, bucket: Bucket) -> None:
         self._catalog = ObjectCatalog(bucket)
         self._names: list[PackName] = []
+
+    def close(self) -> None:
+        self._catalog.close()
 
     def keep_links_open(self) -> contextlib.AbstractContextManager[None]:
         return contextlib.nullcontext()
@@ -166,7 +180,7 @@ class ObjectReader:
     ) -> None:
         manifest, layout = sink.manifest, ChunkLayout(sink.manifest)
         table = await self.read_table(manifest, digests)
-        indexes = (index for index in range(layout.chunk_count) if required_mask >> index & 1)
+        indexes = iterate_indexes(required_mask & create_stripe(layout.chunk_count))
         completed_bytes = 0
 
         def read_chunk(source: PackSource, index: int) -> tuple[PayloadHeader, memoryview]:

@@ -1,12 +1,13 @@
 """The revoked versions as empty objects, which outlast the cluster. All functions block."""
 
+from weightcast.archive.objects.ballast import create_with_ballast
 from weightcast.archive.objects.bucket import Bucket
 
 _PREFIX = "revocations"
 
 
 def write_revocation(bucket: Bucket, version: int) -> None:
-    bucket.create_object(f"{_PREFIX}/{version}", b"")
+    create_with_ballast(bucket, f"{_PREFIX}/{version}")
 
 
 def list_revoked_versions(bucket: Bucket) -> set[int]:

@@ -1,5 +1,7 @@
 """Sets of chunk indexes as integers: bit `index` is set when the chunk is a member."""
 
+from collections.abc import Iterable, Iterator
+
 from weightcast.errors import ProtocolError
 from weightcast.format.manifest import MAX_CHUNK_COUNT
 
@@ -10,6 +12,18 @@ def create_stripe(chunk_count: int, first_index: int = 0, step: int = 1) -> int:
     """Return the mask of `range(first_index, chunk_count, step)`."""
     member_count = len(range(first_index, chunk_count, step))
     return ((1 << member_count * step) - 1) // ((1 << step) - 1) << first_index
+
+
+def create_mask(indexes: Iterable[int]) -> int:
+    packed = bytearray(MAX_CHUNK_COUNT // 8)
+    for index in indexes:
+        packed[index // 8] |= 1 << index % 8
+    return int.from_bytes(packed, "little")
+
+
+def iterate_indexes(mask: int) -> Iterator[int]:
+    """Yield the members of a finite mask in ascending order, in linear time."""
+    return (index for index, digit in enumerate(reversed(bin(mask))) if digit == "1")
 
 
 def get_lowest_index(mask: int) -> int:

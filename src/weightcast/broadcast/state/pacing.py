@@ -23,6 +23,8 @@ DEADLINE_MARGIN_SECONDS = 1.0  # Absorbs an underestimate, which would otherwise
 MIN_SAMPLE_SHARE = 0.2
 MIN_SAMPLE_BYTES = 64 * MIB
 CHECKPOINT_SHARE = 0.01
+REPORT_SHARE = 0.25  # Of the time until the deadline: the longest that one rate applies.
+MIN_REPORT_SECONDS = 0.02
 BURST_SECONDS = 0.1  # Unused budget expires after this time.
 # An update's first seconds have costs that no pause prevents: the kernel fills every socket's
 # buffer, and a learner on the same machine encodes. So the minimum spare rate rises over this time.
@@ -68,6 +70,13 @@ def compute_required_rate(cpu_seconds: float, remaining_seconds: float) -> float
         return math.inf
     margin_seconds = min(remaining_seconds, DEADLINE_MARGIN_SECONDS)
     return cpu_seconds / max(remaining_seconds - margin_seconds, margin_seconds)
+
+
+def compute_report_delay(remaining_seconds: float, max_seconds: float) -> float:
+    """Return when to compute the rate again. The first rate has no cost to extrapolate."""
+    if remaining_seconds <= 0:
+        return max_seconds
+    return min(max(REPORT_SHARE * remaining_seconds, MIN_REPORT_SECONDS), max_seconds)
 
 
 class CostEstimator:

@@ -122,6 +122,7 @@ class Schedule(Generic[SourceT]):
         self.dialing_mask = 0  # The chunks of parents whose links are about to open.
         # Relays may have had the version for long, and then replace the origins as parents too.
         self.prefers_relays = False
+        self.is_cpu_bound = False  # Uses PACED_LATE_SECONDS, but still replaces a slow parent.
         self._generator = generator
         self._sources: dict[SourceT, _Source] = {}
         self._origins: dict[SourceT, _Source] = {}
@@ -195,6 +196,11 @@ class Schedule(Generic[SourceT]):
             for key, source in self._sources.items()
         )
 
+    def count_awaited_chunks(self, received: int) -> dict[SourceT, int]:
+        """Return how many of the chunks that are not in `received` each source is to send."""
+        sources = self._sources.items()
+        return {key: (source.subscribed & ~received).bit_count() for key, source in sources}
+
     def plan_subscriptions(
         self,
         now_seconds: float,
@@ -213,7 +219,8 @@ class Schedule(Generic[SourceT]):
             chunk_seconds = (now_seconds - self._start_seconds) / received.bit_count()
             self._depth_seconds = min(count * chunk_seconds, PACED_LATE_SECONDS)
         self._missing = self._required_mask & ~received
-        late_start_seconds = now_seconds - (PACED_LATE_SECONDS if is_paced else LATE_SECONDS)
+        late_seconds = PACED_LATE_SECONDS if is_paced or self.is_cpu_bound else LATE_SECONDS
+        late_start_seconds = now_seconds - late_seconds
         origin_timeout_seconds = self._update_origin_timeout(now_seconds, active_keys)
         origin_start_seconds = min(late_start_seconds, now_seconds - origin_timeout_seconds)
         for key, source in self._sources.items():
@@ -239,7 +246,8 @@ class Schedule(Generic[SourceT]):
         )
         is_overdue = now_seconds - self._start_seconds > EXCLUSIVE_SEEDING_SECONDS and not is_paced
         self._overdue_seeding_mask = self._compute_seeder_assignments() if is_overdue else 0
-        late_groups = self._find_late_chunks(now_seconds, late_start_seconds, unmoved)
+        unanswered = self._find_unanswered_chunks(origin_start_seconds)
+        late_groups = self._find_late_chunks(now_seconds, late_start_seconds, unmoved, unanswered)
         if any(item.seeded_mask & item.assigned & self._missing for item in self._origins.values()):
             duration_seconds = now_seconds + TICK_SECONDS - self._start_seconds
             self._seeding_progress = duration_seconds, received.bit_count() + 1
@@ -390,10 +398,24 @@ class Schedule(Generic[SourceT]):
             moved |= source.moved
         return moved
 
+    def _find_unanswered_chunks(self, origin_start_seconds: float) -> int:
+        """Return the chunks that an origin offers and whose parent is a silent one with no offer.
+
+        Such a parent delays every tree's root, so the typical parent is no reference for it.
+        """
+        offered = unanswered = 0
+        for source in self._origins.values():
+            if source.seeded_mask:
+                continue
+            offered |= 0 if source.is_faulty else source.offered
+            if not source.offered and not source.is_active_since(origin_start_seconds):
+                unanswered |= source.assigned
+        return unanswered & offered
+
     def _find_late_chunks(
-        self, now_seconds: float, late_start_seconds: float, unmoved: int
+        self, now_seconds: float, late_start_seconds: float, unmoved: int, unanswered: int
     ) -> list[tuple[int, int]]:
-        """Return masks, each with the number of its chunks to move."""
+        """Return masks, each with the number of its chunks to move. All `unanswered` are late."""
         # The ranks of a distributed publisher have equal masks, and count as one parent.
         parents = {self._get_accepted_chunks(item): item for item in self._sources.values()}
         parents.pop(0, None)
@@ -419,7 +441,8 @@ class Schedule(Generic[SourceT]):
             if source.congestion_seconds >= late_start_seconds:
                 mask &= ~duplicated_mask  # A third copy would only share the full link.
             late_count = mask.bit_count() - math.ceil(allowed_share * accepted.bit_count())
-            late_count = max(late_count, (mask & self._overdue_seeding_mask).bit_count())
+            expired_mask = mask & (self._overdue_seeding_mask | unanswered)
+            late_count = max(late_count, expired_mask.bit_count())
             # If every tree has a slow root, no parent is behind the typical one.
             if overdue_mask := mask & samples[0].available_mask & ~source.offered:
                 groups.append((overdue_mask, overdue_mask.bit_count()))

@@ -77,6 +77,7 @@ class ActivationTimer:
             kind=kind,
             start_seconds=timing.start_seconds - self.origin_seconds,
             blocked_seconds=timing.blocked_seconds,
+            learner_cpu_seconds=timing.cpu_seconds,
             commit_seconds=timing.commit_seconds,
             activation_seconds=max(worker_seconds.values()),
             distribution=compute_distribution(list(worker_seconds.values())),

@@ -49,6 +49,7 @@ class PublishTiming(msgspec.Struct, frozen=True):
     start_seconds: float  # On the monotonic clock, just before the call.
     blocked_seconds: float
     commit_seconds: float
+    cpu_seconds: float = 0.0  # Of the learner's process, until the commit.
 
 
 def compute_first_token(weights: memoryview, prompt: str, seed: int, step_read_bytes: int) -> int:
@@ -90,7 +91,7 @@ class Learner:
     def _publish_update(self, model: SyntheticModel, message: PublishUpdate) -> PublishTiming:
         tensors = model.get_tensors()
         publish = self._publisher.publish if message.is_blocking else self._publisher.publish_async
-        start_seconds = time.monotonic()
+        start_seconds, start_cpu_seconds = time.monotonic(), time.process_time()
         result = publish(
             tensors,
             metadata={METADATA_KEY: self._kind.value},
@@ -101,7 +102,12 @@ class Learner:
         published = result if isinstance(result, weightcast.PublishedVersion) else result.result()
         commit_seconds = time.monotonic() - start_seconds
         return PublishTiming(
-            published.version, published.digest, start_seconds, blocked_seconds, commit_seconds
+            published.version,
+            published.digest,
+            start_seconds,
+            blocked_seconds,
+            commit_seconds,
+            time.process_time() - start_cpu_seconds,
         )
 
 

@@ -67,6 +67,7 @@ class VersionResult(msgspec.Struct, kw_only=True):
     cross_zone_copies: float | None = None
     faults: list[str] = []
     recovery_seconds: float | None = None  # From restoring faulty agents until they serve it.
+    learner_cpu_seconds: float = math.nan  # Until the commit.
 
 
 class UpdateSummary(msgspec.Struct, frozen=True, kw_only=True):

@@ -17,6 +17,7 @@ from weightcast.log.client import LogClient
 from weightcast.log.entry import get_version
 from weightcast.system.tasks import create_logged_task
 from weightcast.transport.persistent import OriginConnections
+from weightcast.transport.plaintext import check_http_host
 from weightcast.transport.router import Role
 
 READ_TIMEOUT_SECONDS = 30.0
@@ -68,7 +69,9 @@ async def describe_running_cluster(
     for name in ("publish_token", "api_key"):
         config.require_secret(name)
     for address in (*gateways, *workers):
-        parse_address(address)
+        host, _ = parse_address(address)
+        if config.tls is None:
+            check_http_host(config, f"http://{address}", host)
     async with OriginConnections(config, Role.PUBLISH) as origins:
         head = await LogClient(origins).read_head(timeout_seconds=READ_TIMEOUT_SECONDS)
         if head is not None and METADATA_KEY not in head.metadata:

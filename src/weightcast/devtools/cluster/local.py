@@ -12,15 +12,24 @@ import tempfile
 import time
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
+from functools import partial
 from pathlib import Path
 from typing import Self
 
-from weightcast.config import ClusterConfig, TlsConfig, parse_address
+from weightcast.config import (
+    ALLOW_PLAINTEXT_VARIABLE,
+    DEFAULT_MODEL,
+    ClusterConfig,
+    TlsConfig,
+    parse_address,
+    read_plaintext_setting,
+)
 from weightcast.devtools.cluster.network import LoopbackNetwork, NamespaceNetwork, NetworkHost
 from weightcast.devtools.cluster.process import ServerProcess
 from weightcast.errors import ConfigurationError, OperationTimeoutError
 from weightcast.log.lease_file import get_marker_pattern
 from weightcast.system.reaper import Reaper
+from weightcast.transport.plaintext import check_server_host
 
 WEIGHTCAST_COMMAND = (sys.executable, "-m", "weightcast")
 SHARED_MEMORY_DIRECTORY = Path("/dev/shm")
@@ -42,6 +51,7 @@ class ClusterSpec:
     workers_per_agent: int = 1
     partition_count: int = 1  # This many consecutive agents form a replica.
     gateway_count: int = 1
+    models: Sequence[str] = ()  # Every agent and worker holds these. Default: the default model.
     # Appended to the command line of each process of the role.
     init_arguments: Sequence[str] = ()
     origin_arguments: Sequence[str] = ()
@@ -114,7 +124,9 @@ class LocalCluster:
     def get_agent_workers(self, agent: ServerProcess) -> list[ServerProcess]:
         return [worker for worker in self.workers if worker.name.startswith(f"{agent.name}-")]
 
-    def add_agent(self, *arguments: str, worker_count: int | None = None) -> ServerProcess:
+    def add_agent(
+        self, *arguments: str, worker_count: int | None = None, models: Sequence[str] | None = None
+    ) -> ServerProcess:
         """Start one more agent and its workers, without waiting for them."""
         spec, index = self.spec, len(self.agents)
         name, zone_index = f"agent{index}", index % spec.zone_count
@@ -122,13 +134,15 @@ class LocalCluster:
         directory = self.memory_directory / name
         zone_arguments = ["--zone", f"zone{zone_index}"] if spec.zone_count > 1 else []
         cores = self._select_host_cores(index)
-        agent_arguments = [*zone_arguments, *spec.agent_arguments, *arguments]
+        model_arguments = [f"--model={model}" for model in models or spec.models]
+        agent_arguments = [*zone_arguments, *model_arguments, *spec.agent_arguments, *arguments]
         if (count := spec.partition_count) > 1:
             partition, replica = f"{index % count}/{count}", f"replica{index // count}"
             agent_arguments[:0] = ["--partition", partition, "--replica", replica]
         agent = self._start_server("agent", name, host, agent_arguments, directory, cores=cores)
         self.agents.append(agent)
         worker_arguments = ["--agent-directory", str(directory), *spec.worker_arguments]
+        worker_arguments += model_arguments
         for worker_index in range(spec.workers_per_agent if worker_count is None else worker_count):
             worker_name = f"{name}-worker{worker_index}"
             self.workers.append(
@@ -162,11 +176,17 @@ class LocalCluster:
     def wait_until_listening(self, processes: Iterable[ServerProcess]) -> None:
         self._wait_for_each(processes, is_listening, "listen")
 
-    def wait_until_serving(self, processes: Iterable[ServerProcess] | None = None) -> None:
-        """Wait for workers and gateways (default: all) to admit requests. Publish first."""
+    def wait_until_serving(
+        self, processes: Iterable[ServerProcess] | None = None, model: str = ""
+    ) -> None:
+        """Wait for workers and gateways (default: all) to admit requests. Publish first.
+
+        With `model`, they must admit requests for it, and the default omits other models' workers.
+        """
         if processes is None:
-            processes = [*self.workers, *self.gateways]
-        self._wait_for_each(processes, self.is_healthy, "admit requests")
+            workers = [item for item in self.workers if not model or model in list_models(item)]
+            processes = [*workers, *self.gateways]
+        self._wait_for_each(processes, partial(self.is_healthy, model=model), "admit requests")
 
     def close(self) -> None:
         for process in self.processes:
@@ -193,7 +213,11 @@ class LocalCluster:
             publish_token=secrets.token_hex(16),
             api_key=secrets.token_hex(16),
             tls=spec.tls,
+            # The namespaces' links do not leave this machine.
+            allows_plaintext=spec.link_mbit is not None or read_plaintext_setting(),
         )
+        ip_address = self.network.local_host.ip_address
+        check_server_host(self.config, ip_address, f"listen on {ip_address}")
         self.variables = format_variables(self.config)
         for host, address in zip(origin_hosts, self.config.origins, strict=True):
             name = f"origin{len(self.origins)}"
@@ -278,7 +302,7 @@ class LocalCluster:
                     )
                 time.sleep(POLL_INTERVAL_SECONDS)
 
-    def is_healthy(self, process: ServerProcess) -> bool:
+    def is_healthy(self, process: ServerProcess, model: str = "") -> bool:
         connection = (
             http.client.HTTPConnection(process.address, timeout=5)
             if self.spec.tls is None
@@ -287,7 +311,7 @@ class LocalCluster:
             )
         )
         with contextlib.closing(connection), contextlib.suppress(OSError):
-            connection.request("GET", "/health")
+            connection.request("GET", f"/health/{model}" if model else "/health")
             return connection.getresponse().status == 200
         return False
 
@@ -296,6 +320,11 @@ def get_memory_parent(spec: ClusterSpec) -> Path:
     has_shared_memory = os.access(SHARED_MEMORY_DIRECTORY, os.W_OK)
     default = SHARED_MEMORY_DIRECTORY if has_shared_memory else Path(tempfile.gettempdir())
     return spec.memory_directory or default
+
+
+def list_models(process: ServerProcess) -> list[str]:
+    options = (argument.partition("=") for argument in process.command)
+    return [value for name, _, value in options if name == "--model"] or [DEFAULT_MODEL]
 
 
 def is_listening(process: ServerProcess) -> bool:
@@ -321,5 +350,6 @@ def format_variables(config: ClusterConfig) -> dict[str, str]:
         "WEIGHTCAST_TLS_CA_FILE": tls.ca_file,
         "WEIGHTCAST_TLS_CERTIFICATE_FILE": tls.certificate_file,
         "WEIGHTCAST_TLS_KEY_FILE": tls.key_file,
+        ALLOW_PLAINTEXT_VARIABLE: "1" if config.allows_plaintext else None,
     }
     return {name: value for name, value in variables.items() if value is not None}

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import functools
+import re
 from collections.abc import AsyncGenerator, Awaitable, Callable, Iterator
 from typing import Any, TypeVar
 
@@ -17,6 +18,11 @@ ReplyT = TypeVar("ReplyT")
 
 UNIX_SOCKET_URL = "http://localhost"
 MAX_EVENT_BYTES = 64 * MIB
+NAN_CAUSE = "NaN as a logprob: the weights have NaN or infinity, or the activations overflow"
+# JSON has no NaN, so a server writes null or an invalid literal, or fails to encode its reply.
+_NULL_LOGPROB = re.compile(r"got `null` - at .*logprob")
+_NAN_LITERAL = re.compile(rb"[\[:,] ?-?NaN\b")
+_NAN_ENCODING_ERROR = "Out of range float values are not JSON compliant"
 _MAX_ERROR_BYTES = 1000
 _TARGET_READS_PER_SECOND = 2000
 _MIN_READ_DELAY_SECONDS = 0.002
@@ -35,6 +41,19 @@ class ServerError(WeightcastError):
 
 class ServerUnreachableError(ServerError, ConnectionFailedError):
     """The server accepts no connection, as while it starts."""
+
+
+class ServerLostError(ServerError):
+    """The server may have received a request, and then closed the connection or went silent."""
+
+
+def _decode_reply(path: str, decoder: msgspec.json.Decoder[ReplyT], content: bytes) -> ReplyT:
+    try:
+        return decoder.decode(content)
+    except (msgspec.DecodeError, UnicodeError) as error:
+        if _NULL_LOGPROB.search(str(error)) or _NAN_LITERAL.search(content):
+            raise ServerError(f"{path} returned {NAN_CAUSE}") from error
+        raise ServerError(f"{path} returned a malformed reply: {error}") from error
 
 
 class ServerClient:
@@ -56,8 +75,7 @@ class ServerClient:
 
     async def get(self, path: str, reply_type: type[ReplyT]) -> ReplyT:
         content = await self._call("GET", path, None, self.timeout_seconds)
-        with self._convert_errors(path):
-            return msgspec.json.decode(content, type=reply_type)
+        return _decode_reply(path, msgspec.json.Decoder(reply_type), content)
 
     async def check_health(self) -> None:
         await self._call("GET", "/health", None, self.timeout_seconds)
@@ -67,8 +85,7 @@ class ServerClient:
     ) -> ReplyT:
         """Without `has_timeout`, the caller bounds the wait."""
         content = await self._call("POST", path, body, self.timeout_seconds * has_timeout or None)
-        with self._convert_errors(path):
-            return msgspec.json.decode(content, type=reply_type)
+        return _decode_reply(path, msgspec.json.Decoder(reply_type), content)
 
     async def run_command(self, path: str, body: object = None) -> None:
         """Post at most once and require a successful status. The caller bounds the wait."""
@@ -93,7 +110,8 @@ class ServerClient:
                         *lines, partial_line = (partial_line + data).split(b"\n")
                         if len(partial_line) > MAX_EVENT_BYTES:
                             raise ServerError(f"{path}: an event exceeds {MAX_EVENT_BYTES} bytes")
-                        yield [decoder.decode(x[6:]) for x in lines if x[:7] == b"data: {"]
+                        events = (line[6:] for line in lines if line[:7] == b"data: {")
+                        yield [_decode_reply(path, decoder, event) for event in events]
                         await self._defer_next_read(response)
                 finally:
                     self._stream_count -= 1
@@ -139,10 +157,16 @@ class ServerClient:
             session.request, method, self._url + path, data=data, allow_redirects=False
         )
         # llama.cpp closes a connection after a stream, without notice.
-        for _ in range(_STALE_CONNECTION_RETRY_COUNT if is_repeatable else 0):
-            with contextlib.suppress(aiohttp.ServerDisconnectedError, aiohttp.ClientOSError):
+        disconnection: Exception | None = None
+        for _ in range(1 + _STALE_CONNECTION_RETRY_COUNT * is_repeatable):
+            try:
                 return await send()
-        return await send()
+            except aiohttp.ClientConnectorError as error:
+                raise disconnection or error from None  # The first attempt may have ended it.
+            except (aiohttp.ServerDisconnectedError, aiohttp.ClientOSError) as error:
+                disconnection = error
+        assert disconnection is not None
+        raise disconnection
 
     def _create_session(self) -> aiohttp.ClientSession:
         options: dict[str, Any] = {"limit": 0, "keepalive_timeout": _KEEPALIVE_SECONDS}
@@ -162,6 +186,8 @@ class ServerClient:
     async def _check_status(path: str, response: aiohttp.ClientResponse) -> None:
         if response.status != 200:
             text = (await response.content.read(_MAX_ERROR_BYTES)).decode(errors="replace")
+            if _NAN_ENCODING_ERROR in text:
+                raise ServerError(f"{path} returned {NAN_CAUSE}")
             raise ServerError(f"{path} returned status={response.status}: {text}", response.status)
 
     @contextlib.contextmanager
@@ -170,10 +196,8 @@ class ServerClient:
             yield
         except TimeoutError as error:
             message = f"{path} did not answer within timeout_seconds={self.timeout_seconds}"
-            raise ServerError(message) from error
+            raise ServerLostError(message) from error
         except aiohttp.ClientConnectorError as error:
             raise ServerUnreachableError(f"{path} failed: {error}") from error
         except (aiohttp.ClientError, OSError) as error:
-            raise ServerError(f"{path} failed: {error or type(error).__name__}") from error
-        except (msgspec.DecodeError, UnicodeError) as error:
-            raise ServerError(f"{path} returned a malformed reply: {error}") from error
+            raise ServerLostError(f"{path} failed: {error or type(error).__name__}") from error

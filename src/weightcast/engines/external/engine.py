@@ -3,18 +3,19 @@
 import contextlib
 from urllib.parse import urlsplit
 
-from weightcast.config import read_variable
-from weightcast.engines.external.adapter_mode import AdapterEngine
+from weightcast.config import load_config, read_variable
 from weightcast.engines.external.client import UNIX_SOCKET_URL, ServerClient
-from weightcast.engines.external.llama_cpp import LlamaCppApi
-from weightcast.engines.external.process_mode import ProcessEngine
-from weightcast.engines.external.reload_mode import ReloadEngine
+from weightcast.engines.external.modes.adapter_mode import AdapterEngine
+from weightcast.engines.external.modes.process_mode import ProcessEngine
+from weightcast.engines.external.modes.reload_mode import ReloadEngine
 from weightcast.engines.external.server_api import ReloadableServerApi, ServerApi
-from weightcast.engines.external.sglang import SglangApi
-from weightcast.engines.external.vllm import VllmApi
+from weightcast.engines.external.servers.llama_cpp.api import LlamaCppApi
+from weightcast.engines.external.servers.sglang.api import SglangApi
+from weightcast.engines.external.servers.vllm.api import VllmApi
 from weightcast.engines.interface import Engine
-from weightcast.engines.registry import EngineOptions, ServerOptions
+from weightcast.engines.registry import EngineOptions
 from weightcast.errors import ConfigurationError
+from weightcast.transport.plaintext import check_http_host
 
 API_KEY_VARIABLE = "WEIGHTCAST_SERVER_API_KEY"
 _API_CLASSES: dict[str, type[ServerApi]] = {
@@ -35,7 +36,7 @@ def create_engine(options: EngineOptions) -> Engine:
     if server.loads_adapters and not server.url:
         raise ConfigurationError("--server-adapters needs --server-url")
     engine = (
-        ProcessEngine(api_class, server) if server.command else _connect_engine(api_class, server)
+        ProcessEngine(api_class, options) if server.command else _connect_engine(api_class, options)
     )
     engine.max_loaded_versions = engine.max_loaded_versions or options.max_loaded_versions
     engine.load_timeout_seconds = server.load_timeout_seconds
@@ -49,11 +50,14 @@ def _parse_server_url(url: str) -> tuple[str, str]:
         if parts.scheme == "unix" and parts.path.startswith("/") and not parts.netloc:
             return UNIX_SOCKET_URL, parts.path
         if parts.scheme in ("http", "https") and parts.hostname and parts.port != 0:
+            if parts.scheme == "http":
+                check_http_host(load_config(origins=()), url, parts.hostname)
             return url.rstrip("/").removesuffix("/v1"), ""
     raise ConfigurationError(f"--server-url {url!r} is not http://HOST:PORT or unix:/PATH")
 
 
-def _connect_engine(api_class: type[ServerApi], server: ServerOptions) -> Engine:
+def _connect_engine(api_class: type[ServerApi], options: EngineOptions) -> Engine:
+    server = options.server
     if not issubclass(api_class, ReloadableServerApi):
         raise ConfigurationError(f"{server.server_type} cannot reload: use --server-command")
     url, socket_path = _parse_server_url(server.url)
@@ -61,4 +65,4 @@ def _connect_engine(api_class: type[ServerApi], server: ServerOptions) -> Engine
     api = api_class(ServerClient(url, server.timeout_seconds, api_key, socket_path))
     if server.loads_adapters:
         return AdapterEngine(api, server)
-    return ReloadEngine(api, server)
+    return ReloadEngine(api, server, options.max_loaded_adapters)

@@ -1,18 +1,18 @@
 """The routes that the engine needs from a server, with the defaults that vLLM and SGLang share."""
 
 import contextlib
-import re
 from abc import ABC, abstractmethod
 from collections.abc import AsyncGenerator, Awaitable, Callable, Sequence
 from pathlib import Path
 from typing import Any, ClassVar
 
 import msgspec
+import numpy
 
 from weightcast.engines.chat import check_tools_rendered
 from weightcast.engines.external.client import ServerClient, ServerError
 from weightcast.engines.external.nested_fields import AppliedKeys
-from weightcast.engines.external.weight_control import WeightControl
+from weightcast.engines.external.ranks.weights import RankWeightControl
 from weightcast.engines.interface import PromptDetails, TopLogprobs
 from weightcast.errors import ConfigurationError
 
@@ -259,29 +259,25 @@ class ReloadableServerApi(ServerApi, ABC):
     """A server that replaces its weights, or adds adapters, while it runs."""
 
     adapter_route_prefix: ClassVar[str]
-    minimum_release: ClassVar[tuple[int, ...]]
-    # The optional settings of adapter_config.json that the server applies.
-    lora_settings: ClassVar[frozenset[str]] = frozenset()
     # It finds an adapter's modules by their whole path, not by the layer index and the module.
     matches_adapter_prefixes: ClassVar[bool] = False
 
     @abstractmethod
-    def create_weight_control(self) -> WeightControl: ...
+    def create_weight_control(self) -> RankWeightControl: ...
 
     @abstractmethod
     async def check_settings(self, *, loads_adapters: bool = False) -> None:
         """Raise ServerError for a release or a setting that would give wrong results."""
 
-    @classmethod
-    def check_release(cls, release: str) -> None:
-        numbers = tuple(map(int, re.findall(r"\d+", release)[:3]))
-        if numbers < cls.minimum_release:
-            minimum = ".".join(map(str, cls.minimum_release))
-            raise ServerError(f"{cls.server_name} has {release=}; upgrade it to {minimum} or later")
-
     @abstractmethod
     async def score_prompt(self, completion: ServerRequest) -> PromptDetails:
         """Return the logprobs of the prompt of `completion`."""
+
+    @abstractmethod
+    async def read_routed_experts(
+        self, completion: ServerRequest, start: int, layer_count: int
+    ) -> numpy.ndarray | None:
+        """Return those of the prompt of `completion` from index `start`, if the server has them."""
 
     @abstractmethod
     async def read_initial_checkpoint(self) -> str:

@@ -23,6 +23,8 @@ from weightcast.system.interrupts import call_uninterrupted
 # A rank whose own timeout expires needs time to report that to the others.
 TIMEOUT_MARGIN_SECONDS = 5.0
 _UNUSED_TAG = 1
+_LENGTH_SIZE = 8
+_FIRST_PART_SIZE = 512  # Most messages fit, and then an exchange is one collective.
 
 
 class _Outcome(msgspec.Struct, frozen=True):
@@ -105,13 +107,21 @@ class GlooGroup(RankGroup):
     ) -> None:
         """Send and receive (rank, CPU tensor) pairs. Each pair of ranks lists them in one order."""
 
+        def transfer(_: timedelta) -> None:
+            operations = [self._group.recv([tensor], rank, 0) for rank, tensor in receives]
+            operations += [self._group.send([tensor], rank, 0) for rank, tensor in sends]
+            for operation in operations:
+                operation.wait(_get_timeout(request))
+
+        self.run_transfer(transfer, request)
+
+    def run_transfer(self, transfer: Callable[[timedelta], None], request: PublishRequest) -> None:
+        """Call `transfer` with a timeout on every rank, or on none if one has failed."""
+
         def transfer_unless_aborted() -> None:
             _raise_first_error(self._gather_outcomes(_Outcome(request.call_index), request))
             with self._convert_errors():
-                operations = [self._group.recv([tensor], rank, 0) for rank, tensor in receives]
-                operations += [self._group.send([tensor], rank, 0) for rank, tensor in sends]
-                for operation in operations:
-                    operation.wait(_get_timeout(request))
+                transfer(_get_timeout(request))
 
         self._run_exchange(transfer_unless_aborted, request)
 
@@ -159,16 +169,8 @@ class GlooGroup(RankGroup):
         return call_uninterrupted(call_function, cancel=lambda: None)
 
     def _gather_outcomes(self, outcome: _Outcome, request: PublishRequest) -> list[_Outcome]:
-        message = bytearray(msgspec.msgpack.encode(outcome))
-        lengths = self._gather_tensors(torch.tensor([len(message)], device="cpu"), request)
-        padded_message = message.ljust(max(map(int, lengths)))
-        messages = self._gather_tensors(
-            torch.frombuffer(padded_message, dtype=torch.uint8), request
-        )
-        outcomes = [
-            msgspec.msgpack.decode(content[: int(length)].numpy().data, type=_Outcome)
-            for content, length in zip(messages, lengths, strict=True)
-        ]
+        messages = self._gather_messages(msgspec.msgpack.encode(outcome), request)
+        outcomes = [msgspec.msgpack.decode(message, type=_Outcome) for message in messages]
         for rank, other in enumerate(outcomes):
             if other.call_index != outcome.call_index:  # A version would mix training steps.
                 self._failure = (
@@ -179,15 +181,28 @@ class GlooGroup(RankGroup):
         request.has_failed_on_all_ranks = any(item.error_class for item in outcomes)
         return outcomes
 
-    def _gather_tensors(self, tensor: Any, request: PublishRequest) -> list[Any]:
-        """Gloo's allgather is a ring, each hop of which would queue behind a rank's payloads."""
-        inputs = tensor.repeat(self.size, 1)
-        outputs = torch.empty_like(inputs)
+    def _gather_messages(self, message: bytes, request: PublishRequest) -> list[bytes]:
+        frame = len(message).to_bytes(_LENGTH_SIZE) + message
+        frames = self._gather_bytes(frame[:_FIRST_PART_SIZE], _FIRST_PART_SIZE, request)
+        ends = [_LENGTH_SIZE + int.from_bytes(item[:_LENGTH_SIZE]) for item in frames]
+        if (remaining_size := max(ends) - _FIRST_PART_SIZE) > 0:
+            parts = self._gather_bytes(frame[_FIRST_PART_SIZE:], remaining_size, request)
+            frames = [item + part for item, part in zip(frames, parts, strict=True)]
+        return [item[_LENGTH_SIZE:end] for item, end in zip(frames, ends, strict=True)]
+
+    def _gather_bytes(self, content: bytes, size: int, request: PublishRequest) -> list[bytes]:
+        """Gloo's allgather is a ring, each hop of which would queue behind a rank's payloads.
+
+        It pads each rank's `content` to `size`. Torch operations would each hand the GIL over.
+        """
+        buffers = bytearray(content.ljust(size)) * self.size, bytearray(size * self.size)
+        inputs, outputs = (torch.frombuffer(buffer, dtype=torch.uint8) for buffer in buffers)
         options = AllToAllOptions()
         options.timeout = _get_timeout(request)
         with self._convert_errors():
             self._group.alltoall_base(outputs, inputs, [], [], options).wait(options.timeout)
-        return list(outputs)
+        view = memoryview(buffers[1])
+        return [bytes(view[start : start + size]) for start in range(0, len(view), size)]
 
     def _close_connections(self) -> None:
         """Fail the pending operations, which `close` would await.

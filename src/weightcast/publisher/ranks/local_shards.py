@@ -19,13 +19,14 @@ from weightcast.publisher.ranks.shard_plan import Redistributions, TensorShard
 from weightcast.system.parallel import MAX_THREAD_COUNT, run_in_parallel
 from weightcast.tensors.cast import CastSegment, TensorCast
 from weightcast.tensors.checkpoint_layout import TensorConversion
-from weightcast.tensors.flat_tensor import flatten_tensor
+from weightcast.tensors.device_segments import TorchSegment, synchronize_devices
+from weightcast.tensors.flat_tensor import FlatTensor, flatten_tensor
 from weightcast.tensors.model_format import ModelFormat, get_shape
 from weightcast.tensors.source import MemorySegment, Segment
 from weightcast.tensors.spool import iterate_blocks
 from weightcast.tensors.tensor_files import iterate_named_tensors
 from weightcast.tensors.tied_tensors import find_aliases
-from weightcast.tensors.torch_tensors import view_as_bytes
+from weightcast.tensors.torch_tensors import unwrap_tensor, view_as_bytes
 
 _RowShard = tuple[Any, int, int]  # Consecutive rows, their index among the shards, the shard count.
 
@@ -35,6 +36,7 @@ class _PlannedTensor(NamedTuple):
     value: Any
     conversion: TensorConversion
     placements: list[Any] | None  # None unless this rank must redistribute it.
+    row_alignment: int  # Above 1 if it is gathered only because quantization blocks span shards.
 
 
 class LocalShards:
@@ -42,7 +44,7 @@ class LocalShards:
 
     def __init__(self, model_format: ModelFormat, cast: TensorCast) -> None:
         self.shards: dict[str, TensorShard] = {}
-        self.values: dict[str, Any] = {}
+        self.values: dict[str, Any] = {}  # None for the parts of a quantized tensor.
         self.segments: dict[str, Segment] = {}
         self.required_names: list[str] = []  # Of tensors that only other ranks may hold.
         self.redistributed_names: list[str] = []  # In the order of their collectives.
@@ -57,7 +59,7 @@ class LocalShards:
         pairs = iterate_named_tensors(weights) if weights else ()
         self._tensors = [self._plan_tensor(*pair) for pair in pairs]
         names_by_group = defaultdict(list)
-        for name, value, _, placements in self._tensors:
+        for name, value, _, placements, _ in self._tensors:
             if placements:
                 for dimension, placement in enumerate(value.placements):
                     if not placement.is_replicate():
@@ -79,6 +81,7 @@ class LocalShards:
         results = {index: self._redistribute_tensor(tensors[index]) for index in indexes}
         for index in range(len(tensors)):
             list(self._describe_shards(*results[index]))
+        synchronize_devices(self.segments.values())
         names, values = list(self.values), list(self.values.values())
         for name, stored_name in find_aliases(names, values, self._model_format.may_tie).items():
             self.shards[name] = msgspec.structs.replace(self.shards[name], stored_name=stored_name)
@@ -104,13 +107,14 @@ class LocalShards:
 
     def read_shard(self, name: str) -> Any:
         """Return the published bytes as a tensor in host memory; a copy only where needed."""
-        if isinstance(segment := self.segments[name], CastSegment):
+        if isinstance(segment := self.segments[name], CastSegment | TorchSegment):
             return torch.from_numpy(_copy_segment(segment).content)
         return view_as_bytes(self.values[name]).cpu()
 
     def _add_item(self, name: str, value: Any, election: HolderElection) -> None:
         tensor = self._plan_tensor(name, value)
         for shard in self._describe_shards(*self._redistribute_tensor(tensor, election)):
+            synchronize_devices([self.segments[shard.name]])
             if election.needs_copy((shard.name, shard.shard_index), shard.length):
                 self._copy_shard(shard.name)
             else:
@@ -123,19 +127,25 @@ class LocalShards:
     def _redistribute_tensor(
         self, tensor: _PlannedTensor, election: HolderElection | None = None
     ) -> tuple[TensorConversion, _RowShard | None]:
-        name, value, conversion, placements = tensor
+        name, value, conversion, placements, row_alignment = tensor
         if isinstance(value, DTensor) and value.device_mesh.get_coordinate() is None:
             return conversion, None
         if placements:
             self.redistributed_names.append(name)
             if election is not None:
                 election.wait_for_members(name, _list_member_ranks(value))
-        return conversion, _get_row_shard(value, placements)
+        row_shard = _get_row_shard(value, placements)
+        if row_alignment > 1:
+            row_shard = _copy_aligned_rows(row_shard[0], value.device_mesh, row_alignment)
+        return conversion, row_shard
 
     def _plan_tensor(self, name: str, value: Any) -> _PlannedTensor:
         conversion = self._model_format.find_conversion(name, get_shape(value))
-        placements = _choose_placements(value, conversion.has_view_across_rows())
-        return _PlannedTensor(name, value, conversion, placements)
+        alignment = self._cast.get_row_alignment(conversion.views[0].name, conversion.shape)
+        if conversion.is_split or not _has_unaligned_shards(value, alignment):
+            alignment = 1
+        placements = _choose_placements(value, alignment > 1 or conversion.has_view_across_rows())
+        return _PlannedTensor(name, value, conversion, placements, alignment)
 
     def _describe_shards(
         self, conversion: TensorConversion, row_shard: _RowShard | None
@@ -147,15 +157,24 @@ class LocalShards:
         (rows, index, count), first_row = row_shard, 0
         if conversion.is_split:  # Each expert is a whole tensor of the rank that has its row.
             first_row, index, count = index * math.ceil(conversion.shape[0] / count), 0, 1
+        rows = unwrap_tensor(conversion.views[0].name, rows)
         for name, value in conversion.convert_rows(rows, first_row):
-            if name in self.shards:
-                raise InvalidWeightsError(f"tensor {name=} occurs twice")
-            tensor = self._cast.cast_tensor(flatten_tensor(name, value))
-            self.values[name], self.segments[name] = value, tensor.content
+            tensor, *scales = self._cast.convert_tensor(flatten_tensor(name, value))
             shape = tensor.shape if count == 1 else (conversion.shape[0], *tensor.shape[1:])
-            length = tensor.content.length
-            self.shards[name] = TensorShard(name, tensor.dtype, shape, index, count, length, name)
-            yield self.shards[name]
+            yield self._add_shard(tensor, shape, index, count, None if scales else value)
+            for part in scales:
+                row_count = shape[0] // self._cast.get_row_alignment(name, shape)
+                yield self._add_shard(part, (row_count, part.shape[1]), index, count, None)
+
+    def _add_shard(
+        self, tensor: FlatTensor, shape: tuple[int, ...], index: int, count: int, value: Any
+    ) -> TensorShard:
+        if (name := tensor.name) in self.shards:
+            raise InvalidWeightsError(f"tensor {name=} occurs twice")
+        self.values[name], self.segments[name] = value, tensor.content
+        length = tensor.content.length
+        self.shards[name] = TensorShard(name, tensor.dtype, shape, index, count, length, name)
+        return self.shards[name]
 
     def _copy_shard(self, name: str) -> None:
         self.segments[name] = segment = _copy_segment(self.segments[name])
@@ -199,6 +218,22 @@ def _choose_placements(value: Any, needs_all_rows: bool) -> list[Any] | None:
     can_shard = value.ndim and has_ascending_ranks and has_plain_shards and not needs_all_rows
     last_placement = Shard(0) if can_shard else Replicate()
     return [Replicate()] * (value.device_mesh.ndim - 1) + [last_placement]
+
+
+def _has_unaligned_shards(value: Any, row_alignment: int) -> bool:
+    """Return whether sharding its rows along some dimension of its mesh would divide a block."""
+    if row_alignment == 1 or not isinstance(value, DTensor):
+        return False
+    is_sharded = not all(item.is_replicate() for item in value.placements)
+    row_counts = (math.ceil(value.shape[0] / size) for size in value.device_mesh.shape)
+    return is_sharded and any(row_count % row_alignment for row_count in row_counts)
+
+
+def _copy_aligned_rows(tensor: Any, mesh: Any, row_alignment: int) -> _RowShard:
+    """Return this rank's share of the blocks of a gathered `tensor`, which can then be freed."""
+    index, count = mesh.get_local_rank(mesh.ndim - 1), mesh.size(mesh.ndim - 1)
+    row_count = math.ceil(len(tensor) / (count * row_alignment)) * row_alignment
+    return tensor.detach()[index * row_count :][:row_count].clone(), index, count
 
 
 def _list_member_ranks(value: Any) -> list[int]:

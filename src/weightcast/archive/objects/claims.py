@@ -1,0 +1,62 @@
+"""Writes claims, and the registrations that precede them. All functions block.
+
+clusters/ID          the number of the cluster's first claim
+clusters/ID.NUMBER   the cluster has tried to claim that record, in case it becomes corrupt
+"""
+
+from functools import partial
+
+from weightcast.archive.objects.ballast import create_with_ballast, write_with_ballast
+from weightcast.archive.objects.bucket import REGISTRATION_PREFIX, Bucket
+from weightcast.archive.objects.log import ArchivedLog, LogRecord
+from weightcast.errors import ConfigurationError
+
+
+def register_cluster(bucket: Bucket, cluster_id: str) -> None:
+    """Fix the number of the cluster's claim, so that of two new clusters only one succeeds."""
+    last = ArchivedLog(bucket).find_last_record()
+    _register_claim(bucket, cluster_id, last.number + 1 if last else 1)
+
+
+def check_registration(bucket: Bucket, cluster_id: str) -> None:
+    """Raise unless this process sees the registration, may write, and cannot overwrite it."""
+    read_registered_number(bucket, cluster_id)
+    if not bucket.create_object(_get_name(cluster_id), b""):
+        raise ConfigurationError(
+            f"the storage of {bucket.url} overwrites an object despite `If-None-Match: *`, so it "
+            "cannot keep two clusters apart"
+        )
+
+
+def read_registered_number(bucket: Bucket, cluster_id: str) -> int:
+    content = bucket.read_object(name := _get_name(cluster_id))
+    if not (content and content.isdigit()):
+        raise ConfigurationError(
+            f"{name} is missing or corrupt in the archive {bucket.url}: every origin must see the "
+            "same storage, and the archive must not be removed"
+        )
+    return int(content)
+
+
+def append_claim(bucket: Bucket, record: LogRecord) -> None:
+    """Write `record` unless another has its number."""
+    _register_claim(bucket, f"{record.cluster_id}.{record.number}", record.number)
+    write_with_ballast(bucket, partial(ArchivedLog(bucket).append_record, record))
+
+
+def list_claimants(bucket: Bucket, number: int) -> set[str]:
+    """Return the clusters whose claim, if it has succeeded, is the record `number`."""
+    names = (name.partition(".") for name in bucket.list_objects(REGISTRATION_PREFIX))
+    return {
+        cluster_id
+        for cluster_id, _, suffix in names
+        if (suffix.encode() or bucket.read_object(_get_name(cluster_id))) == b"%d" % number
+    }
+
+
+def _register_claim(bucket: Bucket, key: str, number: int) -> None:
+    create_with_ballast(bucket, _get_name(key), b"%d" % number)
+
+
+def _get_name(key: str) -> str:
+    return f"{REGISTRATION_PREFIX}/{key}"

@@ -1,0 +1,77 @@
+"""The one byte limit that the archives of all models on an origin's disk share."""
+
+import threading
+from collections.abc import Callable, Coroutine
+from pathlib import Path
+from typing import Any, Protocol
+
+from weightcast.archive.pack_writer import PackWriter
+from weightcast.config import MIB
+
+MAX_FREE_SPACE_RESERVE_BYTES = 256 * MIB  # Left for the manifest logs, which share the disk.
+
+
+class _Store(Protocol):
+    directory: Path
+    used_bytes: int
+    drop_history: Callable[[int], Coroutine[Any, Any, None]] | None
+
+    @property
+    def available_bytes(self) -> int: ...
+
+
+class ArchiveSpace:
+    """The default limit is half of the space available to the archives."""
+
+    def __init__(self, configured_limit_bytes: int | None) -> None:
+        self.configured_limit_bytes = configured_limit_bytes
+        self.limit_bytes = configured_limit_bytes or 0
+        self.used_bytes = 0  # Includes partial packs.
+        self.peak_bytes = 0  # The most that they have held within the limit.
+        self.capacity_bytes = 0
+        self.removed_pack_count = 0
+        self.unlimited_writers: tuple[PackWriter, ...] = ()  # Their bytes count once they close.
+        self.lock = threading.Lock()  # For changes of `used_bytes`, here and in a store.
+        self._stores: dict[Path, _Store] = {}
+        self._disk_bytes = 0
+
+    @property
+    def counted_bytes(self) -> int:
+        return self.used_bytes - sum(writer.reserved_bytes for writer in self.unlimited_writers)
+
+    @property
+    def first_store(self) -> _Store:
+        return next(iter(self._stores.values()))
+
+    def add_store(self, store: _Store) -> None:
+        """It replaces an earlier store of its directory."""
+        with self.lock:
+            previous = self._stores.get(store.directory)
+            self._stores[store.directory] = store
+            self.used_bytes += store.used_bytes - (previous.used_bytes if previous else 0)
+        self.peak_bytes = max(self.peak_bytes, self.used_bytes)
+
+    def restore_peak(self, peak_bytes: int) -> None:
+        """Adopt the `peak_bytes` of an earlier process, which may have had a larger disk."""
+        max_bytes = self._disk_bytes // (2 if self.configured_limit_bytes is None else 1)
+        self.peak_bytes = max(self.peak_bytes, min(peak_bytes, max_bytes))
+
+    def update_capacity(self, total_bytes: int, _used_bytes: int, free_bytes: int) -> None:
+        reserve_bytes = min(MAX_FREE_SPACE_RESERVE_BYTES, total_bytes // 16)
+        self._disk_bytes = total_bytes - reserve_bytes
+        self.capacity_bytes = self.used_bytes + free_bytes - reserve_bytes
+        self.peak_bytes = max(self.peak_bytes, min(self.used_bytes, self.limit_bytes))
+        if self.configured_limit_bytes is None:
+            # The archive grows only while it is smaller than the free space, so origins that share
+            # a file system cannot fill it. What other programs write later does not shrink it.
+            self.limit_bytes = max(self.peak_bytes, (self.used_bytes + free_bytes) // 2)
+
+    async def free_other_stores(
+        self, store: _Store, required_bytes: int, min_store_bytes: int = 0
+    ) -> None:
+        """Drop old versions of the stores above `min_store_bytes`, the largest first."""
+        if store.available_bytes < required_bytes:
+            for other in sorted(self._stores.values(), key=lambda item: -item.used_bytes):
+                is_needed = store.available_bytes < required_bytes and other is not store
+                if is_needed and other.drop_history and other.used_bytes > min_store_bytes:
+                    await other.drop_history(required_bytes)

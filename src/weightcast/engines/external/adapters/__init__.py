@@ -1,0 +1,1 @@
+"""Converts LoRA adapters and loads them into a server."""

@@ -1,0 +1,1 @@
+"""Compares a version with the checkpoint that a server started on."""

@@ -1,0 +1,1 @@
+"""Checks one generation request and its output."""

@@ -1,0 +1,1 @@
+"""Reaches the plugin in each rank of a server."""

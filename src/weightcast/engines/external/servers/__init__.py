@@ -1,0 +1,1 @@
+"""One ServerApi for each supported inference server."""

@@ -1,0 +1,41 @@
+"""Refuses layers that would compute another function of the weights than transformers does.
+
+`length_option` is the server's option that limits a sequence's length.
+"""
+
+import math
+from typing import Any
+
+from transformers.modeling_rope_utils import ROPE_INIT_FUNCTIONS
+
+from weightcast.errors import ConfigurationError
+
+
+def check_window(
+    name: str, window: int | None, expected_window: int | None, max_length: int, length_option: str
+) -> None:
+    """Compare only whether the layer has one: some models count a window's size differently."""
+    size = window or expected_window or max_length
+    if bool(window) != bool(expected_window) and size < max_length:
+        raise ConfigurationError(
+            f"with the sliding_window and layer_types of config.json, the server has {window=} in "
+            f"{name}, but transformers has {expected_window}: start it with a {length_option} of "
+            f"at most {size}"
+        )
+
+
+def check_long_rope(rope: Any, config: Any, uses_long_factors: bool, length_option: str) -> None:
+    has_one_scaling = (rope.short_factor, rope.short_mscale) == (rope.long_factor, rope.long_mscale)
+    if uses_long_factors and not has_one_scaling:
+        raise ConfigurationError(
+            "the server would apply LongRoPE's long factors to short sequences too: start it with "
+            f"a {length_option} of at most the model's original_max_position_embeddings"
+        )
+    settings = getattr(config, "rope_parameters", None) or {}
+    if "short_mscale" not in settings and settings.keys() & {"attention_factor", "factor"}:
+        _, scale = ROPE_INIT_FUNCTIONS["longrope"](config)
+        if not math.isclose(scale, rope.short_mscale, rel_tol=1e-3):
+            raise ConfigurationError(
+                "the server ignores LongRoPE's attention_factor and factor: add short_mscale and "
+                f"long_mscale with the value {scale} beside them in config.json"
+            )

@@ -1,0 +1,46 @@
+"""The parts of SGLang that the plugin calls or wraps, as in release 1.0.2."""
+
+import os
+
+import sglang
+from sglang.srt.plugins.hook_registry import HookRegistry, HookType
+
+from weightcast.engines.rank.signatures import check_signatures
+from weightcast.engines.releases import check_release
+from weightcast.engines.sglang_plugin.listener import add_unix_listener
+from weightcast.engines.sglang_plugin.loader import RankLoader
+from weightcast.engines.sglang_plugin.protocol import SOCKET_VARIABLE
+from weightcast.engines.sglang_plugin.requests import SglangHandler
+
+_LOADER = "srt.model_loader.loader:DefaultModelLoader"
+_RUNNER = "srt.model_executor.runner.base_runner:BaseRunner"
+_UPDATER = "srt.managers.scheduler_components.weight_updater:SchedulerWeightUpdaterManager"
+_SOCKETS = "srt.entrypoints.http_server:_reserved_sockets"
+_SIGNATURES = {
+    f"{_LOADER}.load_weights": "self model model_config device_config",
+    f"{_LOADER}.load_weights_only": "model weights target_device",
+    f"{_LOADER}.postprocess_weights": "model target_device",
+    f"{_LOADER}._filter_mtp_weights": "weights_iterator prefix draft_model_idx",
+    f"{_RUNNER}.warmup": "self",
+    f"{_RUNNER}._alloc_dummy_decode_buffers": "self max_bs num_tokens_per_req",
+    f"{_RUNNER}._dummy_run": "self batch_size run_ctx forward_mode_override buffers",
+    f"{_UPDATER}.check_weights": "self recv_req",
+    f"{_UPDATER}._select_runners": "self selector",
+    _SOCKETS: "config reserved_socket",
+}
+
+
+def register_hooks() -> None:
+    """Each hook gets the original function, and then its arguments."""
+    check_release("SGLang", sglang.__version__)
+    check_signatures(sglang, _SIGNATURES, "1.0.2")
+    loader = RankLoader()
+    hooks = {
+        f"{_LOADER}.load_weights": loader.load_weights,
+        f"{_RUNNER}.warmup": loader.warm_up_runner,
+        f"{_UPDATER}.check_weights": SglangHandler(loader).check_weights,
+    }
+    if SOCKET_VARIABLE in os.environ:
+        hooks[_SOCKETS] = add_unix_listener
+    for name, hook in hooks.items():
+        HookRegistry.register(f"sglang.{name.replace(':', '.')}", hook, HookType.AROUND)

@@ -1,0 +1,30 @@
+"""Refuses a server that would compute another function of the weights than transformers does."""
+
+from typing import Any
+
+from sglang.srt.layers.radix_attention import AttentionType, RadixAttention
+
+from weightcast.engines.rank.model_settings import check_long_rope, check_window
+from weightcast.engines.transformers.config import get_uniform_window, list_layer_windows
+
+_LENGTH_OPTION = "--context-length"
+
+
+def check_model_settings(model: Any, model_config: Any) -> None:
+    config, max_length = model_config.hf_text_config, model_config.context_len
+    layers = {
+        name: module
+        for name, module in model.named_modules()
+        if isinstance(module, RadixAttention) and module.attn_type == AttentionType.DECODER
+    }
+    windows = list_layer_windows(config)
+    if not windows and all(layer.sliding_window_size < 0 for layer in layers.values()):
+        windows = [get_uniform_window(config)] * getattr(config, "num_hidden_layers", 0)
+    for name, layer in layers.items():
+        if layer.layer_id < len(windows):
+            window = layer.sliding_window_size if layer.sliding_window_size > 0 else None
+            check_window(name, window, windows[layer.layer_id], max_length, _LENGTH_OPTION)
+    for module in model.modules():
+        if hasattr(module, "long_short_cos_sin_cache"):  # One long sequence switches its batch.
+            uses_long_factors = max_length > module.original_max_position_embeddings
+            check_long_rope(module, config, uses_long_factors, _LENGTH_OPTION)

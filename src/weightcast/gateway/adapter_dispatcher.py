@@ -1,0 +1,126 @@
+"""Pins a request to one version of an adapter and to its base, and runs it on the base's fleet."""
+
+import asyncio
+import contextlib
+from collections.abc import Callable, Iterator
+
+from msgspec.structs import replace
+
+from weightcast.api.requests import MIN_VERSION_TIMEOUT_SECONDS, SessionRequest, VersionConstraint
+from weightcast.api.trajectory import Trajectory, TrajectoryPin
+from weightcast.config import ClusterConfig
+from weightcast.errors import (
+    ErrorCode,
+    GenerationError,
+    RequestAbortedError,
+    RequestRefusedError,
+    VersionRevokedError,
+    VersionUnavailableError,
+    WeightcastError,
+)
+from weightcast.format.version_key import VersionReference
+from weightcast.gateway.dispatcher import Dispatcher
+from weightcast.gateway.model_sessions import ModelSessions
+from weightcast.gateway.version_resolver import VersionResolver
+from weightcast.log.entry import LogEntry, get_version
+from weightcast.log.head_watcher import HeadWatcher
+from weightcast.sessions.record import SessionRecord
+from weightcast.system.runtime import get_boot_seconds, wait_for_event
+from weightcast.transport.persistent import OriginConnections
+from weightcast.transport.router import Role
+
+_MIN_VERSION_POLL_SECONDS = 1.0
+
+
+class AdapterDispatcher:
+    """It has the methods of `Dispatcher` that serve requests. `base` is that of its base model."""
+
+    def __init__(self, config: ClusterConfig, base: Dispatcher) -> None:
+        self.base = base
+        self._model = config.model
+        self._origins = origins = OriginConnections(config, Role.FLEET)
+        self._head_changed = asyncio.Event()
+        self._log = HeadWatcher(origins, self._announce_head)
+        self.resolver = VersionResolver(origins, None)
+        self.sessions = ModelSessions(origins, base.view, self._log.check_not_revoked)
+
+    async def run(self) -> None:
+        """Close everything when cancelled."""
+        async with self._origins:
+            try:
+                await self.sessions.archive_pins.run()
+            finally:
+                await self.resolver.close()
+                await self.sessions.close()
+                await self._log.close()
+
+    async def start(self, trajectory: Trajectory, session_id: str | None) -> Callable[[], object]:
+        if session_id is not None:
+            await self.sessions.join_session(trajectory, session_id)
+        elif trajectory.pin is None:
+            trajectory.pin = await self._select_version(trajectory.request.constraint)
+            trajectory.needs_admission = True
+        trajectory.pin = await self._add_base(trajectory.get_pin())
+        return await self.base.start(trajectory, session_id, self.sessions.archive_pins)
+
+    async def create_session(self, request: SessionRequest) -> SessionRecord:
+        if self.base.is_draining:
+            raise self.base.describe_refusal()
+        pin = await self._add_base(await self._select_version(request))
+        return await self.sessions.create_session(pin, request)
+
+    def _announce_head(self, entry: LogEntry) -> None:
+        self._head_changed.set()
+        self._head_changed = asyncio.Event()
+
+    async def _select_version(self, constraint: VersionConstraint) -> TrajectoryPin:
+        if constraint.weight_version:
+            return await self.resolver.create_pin(constraint.weight_version)
+        min_weight_version = constraint.min_weight_version or 1
+        state = self.base.table.shared_state
+        deadline_seconds = get_boot_seconds() + MIN_VERSION_TIMEOUT_SECONDS
+        with self._convert_log_errors():
+            head = await self._log.read_head()
+            if get_version(head) < state.get_adapter_version(self._model):
+                head = await self._log.read_head(max_age_seconds=0.0)  # Another process is ahead.
+            while head is None or head.version < min_weight_version:
+                if get_boot_seconds() > deadline_seconds or self.base.is_draining:
+                    raise RequestRefusedError(
+                        f"model {self._model!r} is at version {get_version(head)}, below "
+                        f"{min_weight_version=}"
+                    )
+                await wait_for_event(self._head_changed, _MIN_VERSION_POLL_SECONDS)
+                head = await self._log.read_head()
+        state.record_adapter_version(self._model, head.version)
+        return TrajectoryPin(head.version, head.digest, get_boot_seconds())
+
+    async def _add_base(self, pin: TrajectoryPin) -> TrajectoryPin:
+        """`pin` names a version of the adapter, unless it is a result of this method."""
+        if pin.adapter is not None:
+            return pin
+        with self._convert_log_errors():
+            entry = await self._log.read_entry(pin.version)
+            if entry.digest != pin.digest or entry.base is None:
+                raise VersionUnavailableError(f"version {pin.version} has no digest={pin.digest}")
+        base_model, version, digest = entry.base
+        if version in self.base.view.revoked_versions:
+            raise VersionRevokedError(
+                f"version {entry.version} of model {self._model!r} needs version {version} of "
+                f"model {base_model!r}, which has been revoked"
+            )
+        adapter = VersionReference(self._model, entry.version, entry.digest)
+        return replace(pin, version=version, digest=digest, adapter=adapter, base_model=base_model)
+
+    @contextlib.contextmanager
+    def _convert_log_errors(self) -> Iterator[None]:
+        try:
+            yield
+        except GenerationError:
+            raise
+        except VersionUnavailableError as error:
+            message = f"model {self._model!r}: {error}"
+            raise RequestAbortedError(message, ErrorCode.VERSION_UNAVAILABLE) from error
+        except WeightcastError as error:
+            raise RequestRefusedError(
+                f"cannot confirm the version of model {self._model!r}: {error}"
+            ) from error

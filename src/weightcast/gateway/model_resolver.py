@@ -1,0 +1,97 @@
+"""Maps the `model` of a request to one of the cluster's models. See journal/models-on-hosts.md."""
+
+import asyncio
+import math
+import time
+
+from weightcast.api.responses import create_model_error
+from weightcast.catalog.client import ModelCatalog
+from weightcast.config import DEFAULT_MODEL
+from weightcast.errors import RequestRefusedError, WeightcastError
+from weightcast.system.runtime import wait_for_event
+
+SYNC_TIMEOUT_SECONDS = 2.0
+REFRESH_TIMEOUT_SECONDS = 10.0
+MIN_REFRESH_INTERVAL_SECONDS = 0.05  # Bounds the origins' cost of requests for unknown names.
+
+
+class ModelResolver:
+    """It says that a model does not exist only after a read from a majority of the origins."""
+
+    def __init__(self, catalog: ModelCatalog) -> None:
+        self.catalog = catalog
+        self._refresh_lock = asyncio.Lock()
+        self._refresh_start_seconds = -math.inf  # Of the last one that succeeded.
+
+    @property
+    def has_named_models(self) -> bool:
+        return len(self.catalog.models) > 1
+
+    async def list_models(self) -> list[str]:
+        await self._wait_for_catalog()
+        return sorted(filter(self._has_model, {DEFAULT_MODEL, *self.catalog.models}))
+
+    async def find_model(self, name: str, *, accepts_any_name: bool = False) -> str:
+        """With `accepts_any_name`, the result may be the default model, if no other is known.
+
+        That knowledge may be outdated, so the worker that admits the request has the last word.
+        """
+        if not self._has_model(name):
+            await self._wait_for_catalog()
+            if not self.catalog.has_synced.is_set():  # An empty catalog shows nothing.
+                await self.refresh_catalog(name)
+            if accepts_any_name and not self.has_named_models:
+                return DEFAULT_MODEL
+        if not self._has_model(name):
+            await self.refresh_catalog(name)
+        if not self._has_model(name):
+            raise create_model_error("the cluster", name, await self.list_models())
+        return name
+
+    async def find_base_model(self, model: str) -> str | None:
+        """Return None unless `model` is an adapter. Its first version decides that for good."""
+        if model == DEFAULT_MODEL:
+            return None
+        if (summary := self.catalog.models.get(model)) is None or summary.head is None:
+            await self.refresh_catalog(model)
+            summary = self.catalog.models.get(model)
+        return summary.head.base.model if summary and summary.head and summary.head.base else None
+
+    async def wait_for_first_version(self, model: str, timeout_seconds: float) -> None:
+        """Until then, nothing tells whether a named model is an adapter."""
+        deadline_seconds = time.monotonic() + timeout_seconds
+        if model != DEFAULT_MODEL and not self._has_version(model):
+            await self.refresh_catalog(model)
+            while not self._has_version(model):
+                if time.monotonic() > deadline_seconds:
+                    raise RequestRefusedError(f"model {model!r} has no version yet")
+                await asyncio.sleep(MIN_REFRESH_INTERVAL_SECONDS)
+
+    def _has_version(self, name: str) -> bool:
+        return (model := self.catalog.models.get(name)) is not None and model.head is not None
+
+    def _has_model(self, name: str) -> bool:
+        """Beside named models, the default one exists only once it has a version."""
+        if name == DEFAULT_MODEL:
+            return not self.has_named_models or self._has_version(name)
+        return name in self.catalog.models
+
+    async def _wait_for_catalog(self) -> None:
+        if not self.catalog.has_synced.is_set():
+            await wait_for_event(self.catalog.has_synced, SYNC_TIMEOUT_SECONDS)
+
+    async def refresh_catalog(self, name: str) -> None:
+        """All calls that precede the start of a read share it."""
+        call_seconds = time.monotonic()
+        try:
+            async with asyncio.timeout(REFRESH_TIMEOUT_SECONDS), self._refresh_lock:
+                if self._refresh_start_seconds <= call_seconds:
+                    due_seconds = self._refresh_start_seconds + MIN_REFRESH_INTERVAL_SECONDS
+                    await asyncio.sleep(max(0.0, due_seconds - time.monotonic()))
+                    start_seconds = time.monotonic()
+                    await self.catalog.refresh(REFRESH_TIMEOUT_SECONDS / 2)
+                    self._refresh_start_seconds = start_seconds
+        except (TimeoutError, WeightcastError) as error:
+            cause = str(error) or "no majority of the origins answered"
+            message = f"cannot find out whether model {name!r:.300} exists: {cause}"
+            raise RequestRefusedError(message) from error

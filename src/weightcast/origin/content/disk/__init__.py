@@ -1,0 +1,1 @@
+"""An archive on the origins' own disks."""

@@ -1,0 +1,1 @@
+"""An archive on object storage or a shared file system."""

@@ -1,0 +1,1 @@
+"""The versions that an archive must keep."""

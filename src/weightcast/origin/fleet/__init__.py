@@ -1,0 +1,1 @@
+"""The fleet as an origin's main process knows it: sessions, and the roots of the relay trees."""

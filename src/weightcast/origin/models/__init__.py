@@ -1,0 +1,1 @@
+"""The models of an origin, each with its own log, content and fleet services."""

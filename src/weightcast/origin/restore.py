@@ -1,0 +1,303 @@
+"""Creates an origin's data directory from a backup, as the start of a new cluster identity.
+
+The backup is only read. The log appears last, in one rename, so an interrupted run can be repeated.
+"""
+
+import contextlib
+import fcntl
+import math
+import os
+import secrets
+import shutil
+from collections.abc import Collection, Iterable, Iterator, Mapping
+from pathlib import Path
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from weightcast.archive.rebuild import PackSource
+from weightcast.archive.repair import scrub_pack
+from weightcast.archive.retention_marks import RetentionMarks, read_marks, write_marks
+from weightcast.archive.space import ArchiveSpace
+from weightcast.archive.store import DELTAS_SUFFIX, PACK_SUFFIX, ArchiveStore
+from weightcast.catalog.operations import derive_cluster_id
+from weightcast.config import DEFAULT_MODEL, MODELS_DIRECTORY_NAME, get_model_directory
+from weightcast.errors import ConfigurationError, VersionUnavailableError, WeightcastError
+from weightcast.log.entry import ClusterSettings, LogEntry
+from weightcast.log.messages import AcceptorState, RegistryState
+from weightcast.log.restore_entry import (
+    check_model_names,
+    check_next_version,
+    create_restore_entry,
+    select_head_version,
+)
+from weightcast.log.storage import LOG_FILE_NAME, LogStorage
+from weightcast.origin.content.service import ARCHIVE_DIRECTORY_NAME
+from weightcast.system.directories import LOCK_FILE, lock_directory, sync_directory, sync_file
+
+STAGING_DIRECTORY_NAME = "restore.partial"
+_DIRECTORY_NAMES = ARCHIVE_DIRECTORY_NAME, MODELS_DIRECTORY_NAME
+_IGNORED_NAMES = {LOCK_FILE, "lost+found"}
+
+
+class RestoreResult(NamedTuple):
+    settings: ClusterSettings
+    # By model, its new head, which names the upload of its `rollback_version`. None: no version.
+    entries: dict[str, LogEntry | None]
+
+
+async def restore_backup(
+    backup_directory: Path,
+    data_directory: Path,
+    next_version: int,
+    head_versions: Mapping[str, int] | None = None,
+    origin_count: int | None = None,
+    omitted_models: Collection[str] = (),
+) -> RestoreResult:
+    """Serve one version of each model as `next_version`: that in `head_versions`, or its newest."""
+    source, target_directory = backup_directory.resolve(), data_directory.resolve()
+    if source.is_relative_to(target_directory) or target_directory.is_relative_to(source):
+        raise ConfigurationError(f"data directory {data_directory} overlaps the backup")
+    head_versions = head_versions or {}
+    with (
+        _stage_directory(data_directory) as staging_directory,
+        _lock_backup(backup_directory),
+        _copy_log(backup_directory, staging_directory) as (log, settings),
+    ):
+        _check_archive_is_on_disk(settings)
+        names = [name for name in log.acceptor.models if name not in omitted_models]
+        check_model_names(omitted_models, log.acceptor.models)
+        check_model_names(head_versions, [DEFAULT_MODEL, *names])
+        cluster_id = secrets.token_hex(16)
+        entries: dict[str, LogEntry | None] = {}
+
+        async def restore_model(
+            name: str, log: LogStorage, settings: ClusterSettings
+        ) -> ClusterSettings:
+            restored = replace(
+                settings,
+                cluster_id=derive_cluster_id(cluster_id, name),
+                origin_count=origin_count or settings.origin_count,
+                original_cluster_id=settings.lineage_id,
+                restored_version=next_version if log.entries else 0,
+                min_next_version=next_version,
+            )
+            directories = (get_model_directory(d, name) for d in (source, staging_directory))
+            entries[name] = await _restore_log(
+                log, restored, head_versions.get(name), name, *directories
+            )
+            return restored
+
+        for name in names:
+            directories = [get_model_directory(d, name) for d in (source, staging_directory)]
+            directories[1].parent.mkdir(mode=0o700, exist_ok=True)
+            directories[1].mkdir(mode=0o700)
+            try:
+                with _copy_log(*directories) as (model_log, model_settings):
+                    if model_settings.cluster_id != derive_cluster_id(settings.cluster_id, name):
+                        raise ConfigurationError(f"{directories[0]} belongs to another cluster")
+                    await restore_model(name, model_log, model_settings)
+            except WeightcastError as error:
+                message = f"model {name}: {error}. `--omit-model {name}` gives up that model"
+                raise type(error)(message) from error
+            sync_directory(directories[1] / ARCHIVE_DIRECTORY_NAME)
+            sync_directory(directories[1])
+        log.acceptor = replace(log.acceptor, models=tuple(names))
+        restored = await restore_model(DEFAULT_MODEL, log, settings)
+        if not any(entries.values()):
+            raise ConfigurationError(
+                f"the log in {backup_directory} has no version to serve: use a later backup, or "
+                "run `weightcast init` on empty directories, whose new cluster counts from "
+                "version 1"
+            )
+    return RestoreResult(restored, entries)
+
+
+@contextlib.contextmanager
+def _copy_log(source: Path, directory: Path) -> Iterator[tuple[LogStorage, ClusterSettings]]:
+    if not (source / LOG_FILE_NAME).is_file():
+        raise ConfigurationError(f"{source} is no backup: it has no {LOG_FILE_NAME}")
+    log_paths = [source / f"{LOG_FILE_NAME}{suffix}" for suffix in ("", "-wal")]
+    _copy_files(filter(Path.exists, log_paths), directory)
+    with contextlib.closing(LogStorage(directory)) as log:
+        if log.acceptor.settings is None:
+            raise ConfigurationError(f"the log in {source} is corrupt or was never initialized")
+        yield log, log.acceptor.settings
+
+
+async def _restore_log(
+    log: LogStorage,
+    restored: ClusterSettings,
+    head_version: int | None,
+    model: str,
+    source: Path,
+    directory: Path,
+) -> LogEntry | None:
+    """Copy one model's archive, and give `log` the settings `restored`. Return its new head."""
+    entry = None
+    accepted = [log.acceptor.accepted.entry] if log.acceptor.accepted else []
+    highest_version = max((item.version for item in (*log.entries, *accepted)), default=0)
+    skipped_version = log.acceptor.settings.min_next_version - 1 if log.acceptor.settings else 0
+    check_next_version(restored.min_next_version, max(highest_version, skipped_version))
+    if not log.entries and head_version is not None:
+        raise VersionUnavailableError(f"the backup has no version {head_version}")
+    archive_directory = directory / ARCHIVE_DIRECTORY_NAME
+    _copy_archive(source / ARCHIVE_DIRECTORY_NAME, archive_directory)
+    if log.entries and (settings := log.acceptor.settings):
+        head = log.entries[-1]
+        store = ArchiveStore(archive_directory, ArchiveSpace(None), on_corruption=lambda: None)
+        with store.executor:
+            await _remove_corrupt_packs(store)
+            target = await _select_head(log, store, head_version, model)
+        marks = read_marks(source / ARCHIVE_DIRECTORY_NAME)
+        if marks.cluster_id == settings.cluster_id and marks.matches_log(head.version):
+            # Without it, every version of a full archive would be protected again.
+            marks = RetentionMarks(restored.cluster_id, marks.first_protected_version)
+            write_marks(archive_directory, marks)
+        entry = create_restore_entry(head, target, restored.restored_version, restored.cluster_id)
+    acceptor = AcceptorState(
+        restored,
+        log.acceptor.epoch,
+        revoked_versions=log.acceptor.revoked_versions,
+        is_restore_pending=True,
+        models=log.acceptor.models,
+        registry=RegistryState(log.acceptor.registry.promised, log.acceptor.registry.latest),
+    )
+    log.save_state(acceptor, [entry] if entry else [])
+    return entry
+
+
+@contextlib.contextmanager
+def _lock_backup(directory: Path) -> Iterator[None]:
+    """Keep an origin from running on `directory`, without writing to it."""
+    with contextlib.ExitStack() as stack:
+        try:
+            lock_file = stack.enter_context((directory / LOCK_FILE).open("rb"))
+            fcntl.flock(lock_file, fcntl.LOCK_SH | fcntl.LOCK_NB)
+        except BlockingIOError as error:
+            raise ConfigurationError(f"an origin runs on {directory}: stop it first") from error
+        except OSError:  # No origin can run there either.
+            pass
+        yield
+
+
+@contextlib.contextmanager
+def _stage_directory(directory: Path) -> Iterator[Path]:
+    """Yield a directory whose content then moves to `directory`, which may be a mount point.
+
+    The log moves last. Until then the staging directory marks the restore as incomplete.
+    """
+    staging_directory = directory / STAGING_DIRECTORY_NAME
+    _require_unused(directory)  # Before the lock creates a file there.
+    with contextlib.ExitStack() as stack:
+        stack.callback(os.close, lock_directory(directory))
+        _require_unused(directory)
+        staging_directory.mkdir(mode=0o700, exist_ok=True)
+        _clear_directory(staging_directory)
+        for name in _DIRECTORY_NAMES:
+            if (directory / name).exists():
+                shutil.rmtree(directory / name)
+        sync_directory(directory)
+        try:
+            yield staging_directory
+        except BaseException:
+            _clear_directory(staging_directory)
+            raise
+        for name in (*_DIRECTORY_NAMES, LOG_FILE_NAME):
+            if (path := staging_directory / name).exists():
+                sync_file(path)
+                path.rename(directory / name)
+                sync_directory(directory)
+        staging_directory.rmdir()
+
+
+def _clear_directory(directory: Path) -> None:
+    for path in directory.iterdir():
+        if path.is_dir():
+            shutil.rmtree(path)
+        else:
+            path.unlink()
+
+
+def check_restore_is_complete(data_directory: Path) -> None:
+    """An origin would take the directory for an empty one, and `init` would create a new log."""
+    staging_directory = data_directory / STAGING_DIRECTORY_NAME
+    if staging_directory.exists() and not (data_directory / LOG_FILE_NAME).exists():
+        raise ConfigurationError(
+            f"`weightcast restore` has failed or was interrupted in {data_directory}: repeat it, "
+            "or empty that directory"
+        )
+
+
+def _require_unused(directory: Path) -> None:
+    names = set(os.listdir(directory)) - _IGNORED_NAMES if directory.exists() else set()
+    if STAGING_DIRECTORY_NAME in names:
+        names -= {STAGING_DIRECTORY_NAME, *_DIRECTORY_NAMES}
+    if names:
+        raise ConfigurationError(
+            f"data directory {directory} is not empty (it has {min(names)}): move it away first"
+        )
+
+
+def _check_archive_is_on_disk(settings: ClusterSettings) -> None:
+    if settings.archive_url:
+        raise ConfigurationError(
+            "this cluster's log is in its archive, so it needs no restore: start every origin on "
+            f"an empty directory, and run `weightcast init --archive-url {settings.archive_url}`. "
+            "If the storage has returned to a backup, add `--next-version N`, with N above every "
+            "version that was ever published"
+        )
+
+
+def _copy_files(paths: Iterable[Path], directory: Path) -> None:
+    for path in paths:
+        (copy_path := directory / path.name).touch(mode=0o600)
+        sync_file(shutil.copyfile(path, copy_path))
+
+
+def _copy_archive(source: Path, directory: Path) -> None:
+    directory.mkdir(mode=0o700)
+    for suffix in (PACK_SUFFIX, DELTAS_SUFFIX):
+        _copy_files(source.glob(f"*{suffix}"), directory)
+
+
+async def _remove_corrupt_packs(store: ArchiveStore) -> None:
+    """No origin has a copy to repair one from, so each would wait for it forever."""
+    for update_id in list(store.packs):
+        await scrub_pack(store, update_id, math.inf)
+    await store.remove_packs([key for key in store.packs if not store.is_rebuildable(key)])
+
+
+async def _select_head(
+    log: LogStorage, store: ArchiveStore, head_version: int | None, model: str
+) -> LogEntry:
+    def read_entry(version: int) -> LogEntry:
+        return log.read_entries(range(version, version + 1))[0]
+
+    async def describe_damage(version: int) -> str:
+        return _describe_damage(store, read_entry(version))
+
+    version = await select_head_version(
+        [*log.evicted.versions, *(entry.version for entry in log.entries)],
+        log.acceptor.revoked_versions,
+        head_version,
+        describe_damage,
+        "Restore from another origin's directory",
+        model,
+    )
+    return read_entry(version)
+
+
+def _describe_damage(store: ArchiveStore, entry: LogEntry) -> str:
+    """Rebuild and verify every chunk of the version."""
+    try:
+        pack = store.require_intact_chain(entry.update_id)[-1]
+        if pack.summary.digests != entry.digests:
+            return f"its pack has {pack.summary.digests}, expected {entry.digests}"
+        store.read_table(entry.update_id)
+        source = PackSource.open_pack(store, entry.update_id)
+        for index in range(pack.chunk_count):
+            source.read_independent_payload(index)
+    except WeightcastError as error:
+        return str(error)
+    return ""

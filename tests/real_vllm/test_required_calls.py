@@ -1,0 +1,24 @@
+"""A required or named `tool_choice` on vLLM's CPU build, through a gateway."""
+
+import shlex
+
+import pytest
+import transformers
+
+from tests.support.learner import SETTINGS, Learner
+from tests.support.required_calls import TOOL_TEMPLATE, check_required_calls
+from tests.support.vllm_fleet import VLLM_ARGUMENTS, VLLM_COMMAND, open_vllm_fleet
+from weightcast.engines.vllm_plugin.protocol import PLUGIN_ARGUMENTS
+
+
+@pytest.mark.timeout(560)
+async def test_required_calls_follow_the_format_of_the_template(tmp_path):
+    learner = Learner(tmp_path, transformers.LlamaConfig(**SETTINGS))
+    (tmp_path / "chat_template.jinja").write_text(TOOL_TEMPLATE)
+    async with open_vllm_fleet() as fleet:
+        arguments = ("--model={directory}", "--served-model-name={name}", "--uds={socket}")
+        command = [*VLLM_COMMAND, *VLLM_ARGUMENTS, *PLUGIN_ARGUMENTS, *arguments]
+        await fleet.add_worker("--server-command", shlex.join(command))
+        await fleet.serve_directory(learner.save_step(0))
+        tokenizer = transformers.AutoTokenizer.from_pretrained(tmp_path)
+        await check_required_calls(fleet.api, tokenizer.decode)
