@@ -174,3 +174,13 @@ def test_watch_refuses_a_writer_outside_the_members_and_then_lasts_twice_as_long
     with pytest.raises(ConfigurationError, match="stop one of the two"):
         watch.record_poll(frozenset([Heartbeat(2, "copy")]), "a")
     assert count_polls() == 2 * QUIET_POLL_COUNT
+
+
+def test_only_a_named_model_omits_an_origin_from_its_first_claim():
+    """An omitted origin appends a second claim if its peers have joined but are not active yet."""
+    view, peers = create_view(EMPTY_LOG_TAIL, (), 1), create_peers("ab")
+    assert plan_join(Ownership(SETTINGS, "a"), view, peers) is None
+    action = plan_join(Ownership(SETTINGS, "a", is_named_model=True), view, peers)
+    assert action.record.claim.members == ("a", "b")
+    ownership = Ownership(SETTINGS, "d", is_named_model=True)
+    assert plan_join(ownership, create_view(FIRST), create_peers("de")) is None

@@ -15,6 +15,7 @@ from weightcast.archive.objects.heartbeats import HEARTBEAT_INTERVAL_SECONDS, Pr
 from weightcast.archive.objects.log import LogRecord
 from weightcast.archive.objects.models import list_archived_models
 from weightcast.broadcast.node import BroadcastNode
+from weightcast.config import DEFAULT_MODEL
 from weightcast.errors import (
     InsufficientSpaceError,
     NotReadyError,
@@ -75,7 +76,9 @@ class ObjectArchive:
         self._log = log
         self._cluster_id = settings.cluster_id
         self._tracker, horizon = tracker, tracker.horizon
-        self._ownership = ownership = Ownership(settings, log.archive.incarnation)
+        self._ownership = ownership = Ownership(
+            settings, log.archive.incarnation, is_named_model=peers.config.model != DEFAULT_MODEL
+        )
         self._control = control = ControlStorage(self.catalog.bucket, CONTROL_THREAD_COUNT)
         self._archiver = LogArchiver(log, control, ownership, settings.cluster_id)
         self._heartbeats = HeartbeatWriter(

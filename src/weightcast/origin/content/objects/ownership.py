@@ -103,11 +103,14 @@ class HeartbeatWatch:
 
 
 class Ownership:
-    def __init__(self, settings: ClusterSettings, incarnation: str) -> None:
+    def __init__(
+        self, settings: ClusterSettings, incarnation: str, *, is_named_model: bool = False
+    ) -> None:
         self.state = OwnerState.STARTING
         self.claim_record: LogRecord | None = None  # Of the generation that it has last joined.
         self.incarnation = incarnation
         self._settings = settings
+        self._is_named_model = is_named_model
         self._successor_id: str | None = None  # The cluster of the record that has superseded it.
 
     def join_generation(self, claim_record: LogRecord) -> None:
@@ -160,8 +163,10 @@ class Ownership:
         required_count = 1 if has_found_active_quorum else get_recovery_peer_count(origin_count)
         if len(active_records) >= required_count:
             return Inherit(active_records[0], assumed_records)
-        # No process precedes the first claim of a new model, so one that it omits can inherit it.
-        if len(members) < (origin_count if tail.number else get_majority_count(origin_count)):
+        # A majority can create a named model. No process precedes that model's first claim, so one
+        # that it omits can inherit it. The default model's follows `init`, which needs them all.
+        may_omit_origins = self._is_named_model and not tail.number
+        if len(members) < (get_majority_count(origin_count) if may_omit_origins else origin_count):
             return None
         if tail.generation is not None:  # Otherwise the claim is lost, and any origin replaces it.
             self.raise_if_superseded()
