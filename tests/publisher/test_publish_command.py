@@ -1,6 +1,7 @@
 import json
 import os
 import shutil
+import signal
 import subprocess
 import time
 from datetime import datetime
@@ -9,7 +10,12 @@ import numpy
 import pytest
 import safetensors.numpy
 
+import weightcast
+from weightcast.cli.publish import run_publish
 from weightcast.devtools.cluster.local import WEIGHTCAST_COMMAND
+from weightcast.system import diagnostics
+from weightcast.watcher.checkpoint_queue import CheckpointQueue
+from weightcast.watcher.watch import CheckpointWatcher
 
 
 def write_checkpoint(directory, value, name="weight", marker_seconds=None):
@@ -133,3 +139,51 @@ def test_watcher_recognizes_a_copy_of_a_deleted_checkpoint_by_its_weights(start_
     (write_checkpoint(tmp_path / ".best", 1) / "generation_config.json").write_text("{}")
     (tmp_path / ".best").rename(tmp_path / "best")
     assert "is a copy of checkpoint='step_1'" in watcher.stderr.readline()
+
+
+@pytest.fixture
+def run_watcher_once(cluster, monkeypatch):
+    """The function runs `publish --watch` in this process, for one listing."""
+    monkeypatch.setattr(signal, "signal", lambda *_: None)
+    monkeypatch.setattr(diagnostics, "configure_logging", lambda: None)
+    monkeypatch.setattr(
+        CheckpointWatcher, "publish_forever", lambda watcher: filter(None, [watcher.publish_next()])
+    )
+    return lambda path, **options: run_publish(str(path), watch=True, **options)
+
+
+@pytest.mark.parametrize(
+    ("marker", "include"), [("generation_config.json", None), ("step.json", ["*.json"])]
+)
+def test_marker_that_is_a_selected_file_is_published(
+    run_watcher_once, fetch_version, tmp_path, marker, include
+):
+    (write_checkpoint(tmp_path / "run/step_1", 1) / marker).write_text("{}")
+    run_watcher_once(tmp_path / "run", marker=marker, include=include)
+    assert set(os.listdir(fetch_version(1))) == {marker, "model.safetensors"}
+
+
+def test_file_that_is_rewritten_after_its_checksum_is_not_published(
+    run_watcher_once, tmp_path, monkeypatch, caplog
+):
+    def rewrite_file(*arguments, create_metadata=CheckpointQueue.create_metadata):
+        safetensors.numpy.save_file({"weight": numpy.zeros(1000)}, directory / "model.safetensors")
+        return create_metadata(*arguments)
+
+    directory = write_checkpoint(tmp_path / "run/step_1", 1, marker_seconds=100)
+    monkeypatch.setattr(CheckpointQueue, "create_metadata", rewrite_file)
+    run_watcher_once(directory.parent)
+    assert weightcast.find_versions() == []
+    assert "model.safetensors was modified" in caplog.text
+
+
+def test_watcher_reads_the_revocations(cluster, run_watcher_once, tmp_path, caplog):
+    for step in (1, 2):
+        directory = write_checkpoint(tmp_path / f"run/step_{step}", step, marker_seconds=step)
+        run_watcher_once(directory.parent)
+    for arguments in (["rollback", "1"], ["revoke", "2"]):
+        assert cluster.run_command(*arguments).returncode == 0
+    (directory / "STABLE").touch()
+    run_watcher_once(directory.parent)
+    assert len(weightcast.find_versions()) == 3
+    assert "version=2, which is revoked" in caplog.text

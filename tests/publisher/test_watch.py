@@ -12,7 +12,7 @@ import safetensors.numpy
 from tests.publisher.test_publish_command import write_checkpoint
 from weightcast.errors import OperationTimeoutError
 from weightcast.tensors.file_selection import FilePatterns
-from weightcast.watcher import checkpoint_queue, checkpoint_weights, watch
+from weightcast.watcher import checkpoint_directory, checkpoint_queue, checkpoint_weights, watch
 from weightcast.watcher.checkpoint_directory import CheckpointDirectory
 from weightcast.watcher.checkpoint_queue import CheckpointQueue
 from weightcast.watcher.watch import CheckpointWatcher
@@ -22,6 +22,7 @@ class Trainer:
     def __init__(self, directory):
         self.directory = directory
         self.entries = []
+        self.revoked_versions = set()
         self.marker_seconds = 100
         self.restart_watcher()
 
@@ -31,6 +32,7 @@ class Trainer:
             "STABLE",
             FilePatterns.from_arguments(None, "STABLE"),
             lambda: self.entries[-1].request_id,
+            lambda: self.revoked_versions,
         )
         queue.restore_history(self.entries)
         self.watcher = CheckpointWatcher(queue, self.append_entry)
@@ -38,6 +40,7 @@ class Trainer:
     def append_entry(self, directory, request_id, metadata):
         if all(request_id != other.request_id for other in self.entries):
             entry = SimpleNamespace(request_id=request_id, metadata=metadata)
+            entry.version = len(self.entries) + 1
             entry.published_unix_seconds = time.time()
             self.entries.append(entry)
         return next(entry for entry in self.entries if entry.request_id == request_id)
@@ -425,3 +428,129 @@ def test_markers_within_the_clock_offset_are_not_ordered(trainer, future_times):
         path = trainer.directory / f"step_{step}"
         write_checkpoint(path, step, marker_seconds=time.time() + offset_seconds)
     assert trainer.publish_pending() == []
+
+
+def write_shards(directory, value, time_seconds, numbers=(1, 2), *, writes_marker=True):
+    directory.mkdir(exist_ok=True)
+    paths = [directory / f"model-0000{number}-of-00002.safetensors" for number in numbers]
+    for path in paths:
+        safetensors.numpy.save_file({path.name: numpy.full(1000, value)}, path)
+    if writes_marker:
+        paths.append(directory / "STABLE")
+    for path in paths:
+        path.touch()
+        os.utime(path, (time_seconds, time_seconds))
+
+
+def fail_next_publish(trainer):
+    def time_out(*_):
+        raise OperationTimeoutError("the origins are unreachable")
+
+    with pytest.MonkeyPatch.context() as patch, pytest.raises(OperationTimeoutError):
+        patch.setattr(trainer.watcher, "_publish", time_out)
+        trainer.watcher.publish_next()
+
+
+@pytest.mark.parametrize(
+    ("history", "rewrite_seconds"),
+    [("published", 200.5), ("failed", 200.5), ("unseen", 210), ("busy", 210)],
+)
+def test_partial_rewrite_under_an_old_marker_is_not_published(trainer, history, rewrite_seconds):
+    directory = trainer.directory / "policy"
+    if history == "busy":
+        write_shards(directory, 9, 190)
+        assert trainer.publish_pending() == ["policy"]
+    write_shards(directory, 1, 200)
+    if history == "published":
+        assert trainer.publish_pending() == ["policy"]
+    elif history == "failed":
+        fail_next_publish(trainer)
+    write_shards(directory, 2, rewrite_seconds, [1], writes_marker=False)
+    if history in ("published", "unseen"):
+        trainer.restart_watcher()
+    assert trainer.publish_pending() == []
+    write_shards(directory, 2, 220, [2])
+    assert trainer.publish_pending() == ["policy"]
+
+
+def test_shard_that_follows_the_marker_of_a_new_directory_is_published(trainer):
+    write_shards(trainer.directory / "step_5", 5, 200, [1])
+    write_shards(trainer.directory / "step_5", 5, 210, [2], writes_marker=False)
+    assert trainer.publish_pending() == ["step_5"]
+
+
+def test_marker_that_is_removed_after_the_listing_confirms_nothing(trainer, monkeypatch):
+    def list_and_rewrite(list_pending=trainer.watcher._queue.list_pending):
+        pending = list_pending()
+        (directory / "STABLE").unlink()
+        write_shards(directory, 2, 210, [1], writes_marker=False)
+        return pending
+
+    write_shards(directory := trainer.directory / "policy", 1, 200)
+    monkeypatch.setattr(trainer.watcher._queue, "list_pending", list_and_rewrite)
+    assert trainer.watcher.publish_next() is None
+
+
+def move_directory(trainer, tmp_path_factory, copy_function=shutil.copy2):
+    destination = tmp_path_factory.mktemp("disk") / "run"
+    shutil.copytree(trainer.directory, destination, symlinks=True, copy_function=copy_function)
+    trainer.directory = destination
+    trainer.restart_watcher()
+
+
+@pytest.mark.parametrize("removed_steps", [[], [4], [2, 3, 4]])  # step_1 was skipped.
+def test_moved_directory_keeps_its_history(trainer, tmp_path_factory, removed_steps):
+    trainer.append_entry(None, "rollback", trainer.entries[-2].metadata)
+    for step in removed_steps:
+        shutil.rmtree(trainer.directory / f"step_{step}")
+    for step in (5, 6):
+        move_directory(trainer, tmp_path_factory)
+        assert trainer.publish_pending() == []
+        trainer.save_steps(step)
+        assert trainer.publish_pending() == [f"step_{step}"]
+
+
+def test_another_run_with_the_same_names_and_times_has_its_own_history(trainer, tmp_path_factory):
+    trainer.directory, trainer.marker_seconds = tmp_path_factory.mktemp("other"), 100
+    trainer.save_steps(1, value=8)
+    trainer.save_steps(2, value=9)
+    trainer.restart_watcher()
+    assert trainer.publish_pending() == ["step_2"]
+
+
+@pytest.mark.parametrize("is_moved", [False, True])
+def test_revoked_weights_with_a_new_marker_are_not_published(trainer, tmp_path_factory, is_moved):
+    trainer.revoked_versions.add(trainer.entries[-1].version)
+    trainer.save_steps(4)
+    if is_moved:
+        for step in (1, 2, 3):
+            shutil.rmtree(trainer.directory / f"step_{step}")
+        move_directory(trainer, tmp_path_factory)
+    assert trainer.publish_pending() == []
+    trainer.save_steps(5)
+    assert trainer.publish_pending() == ["step_5"]
+
+
+def test_checkpoints_that_follow_a_backward_clock_step_are_published(trainer, monkeypatch):
+    def set_clock(seconds):
+        clock = SimpleNamespace(time_ns=lambda: seconds * 10**9)
+        for module in (checkpoint_directory, checkpoint_queue):
+            monkeypatch.setattr(module, "time", clock)
+
+    set_clock(110)
+    trainer.restart_watcher()
+    assert trainer.publish_pending() == []
+    set_clock(60)
+    os.rename(trainer.directory / "step_1", trainer.directory / "best")
+    trainer.marker_seconds = 50
+    trainer.save_steps(5, 6)
+    assert trainer.publish_pending() == ["step_5", "step_6"]
+    write_checkpoint(trainer.directory / "step_0", 0, marker_seconds=10)
+    assert trainer.publish_pending() == []
+    for seconds in (70, 200):  # Before and after the times of the earlier markers.
+        set_clock(seconds)
+        trainer.restart_watcher()
+        assert trainer.publish_pending() == []
+    trainer.marker_seconds = 198
+    trainer.save_steps(7)
+    assert trainer.publish_pending() == ["step_7"]

@@ -103,13 +103,14 @@ def run_publish(
     from weightcast.publisher.request import PublishedVersion
     from weightcast.system.diagnostics import configure_logging
     from weightcast.tensors.cast import TensorCast
-    from weightcast.tensors.file_selection import FilePatterns
+    from weightcast.tensors.file_selection import FilePatterns, may_select_name
     from weightcast.watcher.checkpoint_queue import CheckpointQueue
     from weightcast.watcher.watch import (
         CheckpointWatcher,
         WatchPublisher,
         read_head_request_id,
         read_log_entries,
+        read_revoked_versions,
     )
 
     given_metadata = parse_metadata(metadata or [])
@@ -120,8 +121,8 @@ def run_publish(
         raise ConfigurationError("--watch derives each request ID itself; omit --request-id")
     if watch and dry_run:
         raise ConfigurationError("--dry-run takes one checkpoint's directory; omit --watch")
-    if watch and marker and not Path(marker).is_absolute():
-        exclude = [*(exclude or []), glob.escape(marker)]
+    if watch and marker and not Path(marker).is_absolute() and not may_select_name(marker, include):
+        exclude = [*(exclude or []), glob.escape(marker)]  # So that no warning names it.
     if base is not None and dry_run:  # As a publish does.
         exclude = [*(exclude or []), BASE_MODEL_NAME]
     patterns = FilePatterns.from_arguments(include, exclude)
@@ -160,8 +161,13 @@ def run_publish(
             signal.signal(signal.SIGTERM, lambda *_: sys.exit(0))
             config = load_config(origins, model=model)
             queue = CheckpointQueue(
-                Path(path), marker, patterns, lambda: read_head_request_id(config)
+                Path(path),
+                marker,
+                patterns,
+                lambda: read_head_request_id(config),
+                lambda: read_revoked_versions(config),
             )
+            publisher.verify_input = queue.verify_selected_files
             if queue.restore_history(read_log_entries(config)):
                 publisher.acquire_epoch()
             results = CheckpointWatcher(queue, publish_path).publish_forever()

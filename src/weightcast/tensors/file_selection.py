@@ -15,7 +15,12 @@ from typing import Self
 
 from weightcast.errors import ConfigurationError, InvalidWeightsError, LimitExceededError
 from weightcast.format.manifest import MAX_FILE_COUNT
-from weightcast.tensors.model_directory import compile_patterns, is_weight_file, select_model_names
+from weightcast.tensors.model_directory import (
+    compile_patterns,
+    is_weight_file,
+    may_belong_to_model,
+    select_model_names,
+)
 
 Patterns = str | Iterable[str] | None
 
@@ -81,6 +86,14 @@ def list_patterns(patterns: Patterns) -> list[str]:
     if isinstance(patterns, str) or not isinstance(patterns, Iterable):
         return [patterns]
     return list(patterns)
+
+
+def may_select_name(name: str, include: Patterns) -> bool:
+    """Return whether the relative path `name` can join a version, whatever else is beside it."""
+    path = Path(name)
+    return may_belong_to_model(path.name) or _matches(
+        path.as_posix(), _normalize_patterns("include", include)
+    )
 
 
 def _normalize_patterns(parameter: str, patterns: Patterns) -> tuple[str, ...]:

@@ -87,8 +87,9 @@ class InputFiles:
         _log_omissions(tuple(name for name, reason in omissions if reason not in expected_reasons))
         return files
 
-    def get_newest_time_ns(self) -> int:
-        return max(status.st_mtime_ns for _, status in self._opened.values())
+    def get_modification_times(self) -> dict[Path, int]:
+        """Return the mtime in nanoseconds that each file had when it was opened."""
+        return {path: status.st_mtime_ns for path, status in self._opened.values()}
 
     def verify_unchanged(self) -> None:
         """Raise if a file was written since it was opened: the copy may mix two checkpoints.

@@ -71,6 +71,18 @@ def is_weight_file(name: str) -> bool:
     return _WEIGHT_NAME.match(name) is not None and not name.startswith(("tokenizer", "vocab"))
 
 
+def may_belong_to_model(name: str) -> bool:
+    """Return whether `name` is that of a model's weights, settings, code or component."""
+    return bool(
+        is_weight_file(name)
+        or _SETTINGS_NAME.match(name)
+        or _SETTINGS_DIRECTORY_NAME.match(name)
+        or _COMPONENT_NAME.fullmatch(name)
+        or name == "params.json"
+        or name.endswith(".py")
+    )
+
+
 def select_model_names(directory: Path, names: Set[str], *, skips_weights: bool) -> set[str]:
     """Return those of the entry `names` of `directory` that belong to a model. Raises OSError."""
     directory_names = {name for name in names if (directory / name).is_dir()}

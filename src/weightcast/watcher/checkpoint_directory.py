@@ -11,13 +11,14 @@ from weightcast.errors import ConfigurationError
 
 logger = logging.getLogger(__name__)
 
-_TIMESTAMP_RESOLUTION_NS = 10**9  # Of the coarsest file systems.
+TIMESTAMP_RESOLUTION_NS = 10**9  # Of the coarsest file systems.
 _MAX_CLOCK_OFFSET_NS = 60 * 10**9  # Between machines whose clocks are not synchronized.
 
 
 class Position(NamedTuple):
     """Orders checkpoints by time first, because step numbers go backward after a restart."""
 
+    clock_step_count: int  # Of the wall clock's backward steps before the first listing.
     completion_time_ns: int  # `file_time_ns`, or the first listing if that was earlier.
     file_time_ns: int  # The marker's mtime, or its ctime if the mtime was set to the future.
     step_numbers: tuple[int, ...]
@@ -35,7 +36,7 @@ class Checkpoint(NamedTuple):
     @property
     def has_future_marker(self) -> bool:
         """If so, its position is only an upper bound."""
-        return self.marker_time_ns > self.position.completion_time_ns + _TIMESTAMP_RESOLUTION_NS
+        return self.marker_time_ns > self.position.completion_time_ns + TIMESTAMP_RESOLUTION_NS
 
 
 def find_possibly_newer(checkpoints: list[Checkpoint]) -> Checkpoint | None:
@@ -71,21 +72,34 @@ class CheckpointDirectory:
         self.marker_name = marker_name
         # By the marker's mtime, which neither a rename nor a chmod changes.
         self._first_positions: dict[int, Position] = {}
+        self._clock_step_count = 0
+        self._max_position_time_ns: int | None = None  # Since the last backward step.
         self._unreadable_paths: set[str] = set()
 
     def list_checkpoints(self) -> list[Checkpoint]:
         """Return them from the oldest to the newest."""
         markers = self._read_markers()
         now_ns = time.time_ns()
+        if self._max_position_time_ns is None:  # It bounds the positions that the log records.
+            self._max_position_time_ns = now_ns
+        elif now_ns < self._max_position_time_ns:
+            self._clock_step_count += 1
+            self._max_position_time_ns = now_ns
         checkpoints = []
         for path, status in markers.items():
             marker_time_ns = status.st_mtime_ns
             # The kernel sets the ctime when a program sets the mtime, and no program can set it.
-            is_plausible = marker_time_ns <= status.st_ctime_ns + _TIMESTAMP_RESOLUTION_NS
+            is_plausible = marker_time_ns <= status.st_ctime_ns + TIMESTAMP_RESOLUTION_NS
             file_time_ns = marker_time_ns if is_plausible else status.st_ctime_ns
-            position = self._first_positions.setdefault(
-                marker_time_ns, Position(min(file_time_ns, now_ns), file_time_ns, ())
-            )._replace(step_numbers=parse_step_numbers(path.name))
+            position = Position(self._clock_step_count, min(file_time_ns, now_ns), file_time_ns, ())
+            if marker_time_ns not in self._first_positions:
+                self._first_positions[marker_time_ns] = position
+                self._max_position_time_ns = max(
+                    self._max_position_time_ns, position.completion_time_ns
+                )
+            position = self._first_positions[marker_time_ns]._replace(
+                step_numbers=parse_step_numbers(path.name)
+            )
             checkpoints.append(Checkpoint(position, path, marker_time_ns))
         return sorted(checkpoints)
 

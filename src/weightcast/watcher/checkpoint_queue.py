@@ -3,9 +3,10 @@
 import contextlib
 import logging
 import os
+import re
 import time
 from collections import defaultdict
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Collection, Iterable, Mapping
 from functools import partial
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -14,17 +15,24 @@ import msgspec
 from blake3 import blake3
 
 from weightcast.config import MAX_VERSION_LAG
-from weightcast.errors import WeightcastError
+from weightcast.errors import RequestConflictError, WeightcastError
 from weightcast.log.entry import MAX_METADATA_BYTES, LogEntry
 from weightcast.tensors.file_selection import FilePatterns
 from weightcast.watcher.checkpoint_directory import (
+    TIMESTAMP_RESOLUTION_NS,
     Checkpoint,
     CheckpointDirectory,
     Position,
     find_possibly_newer,
     parse_step_numbers,
 )
-from weightcast.watcher.checkpoint_weights import HASH_LENGTH, Weights, compare_files, read_weights
+from weightcast.watcher.checkpoint_weights import (
+    HASH_LENGTH,
+    Weights,
+    compare_files,
+    read_weights,
+    verify_modification_times,
+)
 
 logger = logging.getLogger(__name__)
 
@@ -34,6 +42,8 @@ _COMPLETION_TIME_KEY = "checkpoint_listed_unix_ns"  # Only if it precedes the ma
 _SKIPPED_TIME_KEY = "skipped_checkpoint_marker_unix_ns"  # Only if it follows the marker's time.
 _UNKNOWN_FINGERPRINT = ""  # Of an incomplete checkpoint that was skipped.
 _MAX_SKIPPED_BYTES = MAX_METADATA_BYTES // 2  # Later entries get the rest.
+# The prefix identifies the watched directory.
+_REQUEST_ID = re.compile(r"(watch-[0-9a-f]{16}-)([0-9a-f]+)-(-?[0-9]+)")
 
 
 class _Published(NamedTuple):
@@ -56,10 +66,12 @@ class CheckpointQueue:
         marker_name: str,
         patterns: FilePatterns,
         read_head_request_id: Callable[[], str],
+        read_revoked_versions: Callable[[], Collection[int]],
     ) -> None:
         self._directory = CheckpointDirectory(directory, marker_name)
         self._read_weights = partial(read_weights, marker_name=marker_name, patterns=patterns)
         self._read_head_request_id = read_head_request_id
+        self._read_revoked_versions = read_revoked_versions
         self._request_prefix = f"watch-{blake3(os.fsencode(self._directory.path)).hexdigest(8)}-"
         self._weights: dict[Checkpoint, Weights | None] = {}  # Of those in the directory.
         self._published: dict[str, list[_Published]] = {}  # By fingerprint.
@@ -67,15 +79,33 @@ class CheckpointQueue:
         self._names: defaultdict[str, set[str]] = defaultdict(set)
         self._unrecorded_fingerprints: dict[str, str] = {}  # Of skipped ones, by name.
         self._copy_checksums: dict[str, str] = {}  # Of the first presumed copy, by fingerprint.
-        self._last_published = _Published("", "", "", Position(-(1 << 63), 0, ()))
+        self._last_published = _Published("", "", "", Position(0, -(1 << 63), 0, ()))
         self._superseded: set[Checkpoint] = set()
         self._max_restored_marker_time_ns = 0  # Of the checkpoints that the log records.
         self._is_starting = True
+        self._entries: list[LogEntry] = []  # Of all watchers, until this one has published.
+        self._history_prefixes = {self._request_prefix}  # Also of the directory's earlier paths.
+        self._compared_checkpoints: set[Checkpoint] = set()  # With the entries of other paths.
+        self._versions: dict[str, int] = {}  # Of all watchers, by fingerprint and checksum.
+        self._published_markers: set[tuple[str, int]] = set()  # Names and times.
+        # By name. None if the directory was published, or had a marker at this watcher's start.
+        self._first_marker_times: dict[str, int | None] = {}
+        self._has_listed = False
+        self._selected_times: dict[Path, int] = {}
 
     def restore_history(self, entries: Iterable[LogEntry]) -> bool:
-        """Return whether a watcher of this directory has published before."""
+        """Return whether a watcher of this path has published before."""
         for entry in entries:
-            if not entry.request_id.startswith(self._request_prefix):
+            if match := _REQUEST_ID.fullmatch(entry.request_id):
+                self._entries.append(entry)
+                self._versions[match[2]] = entry.version
+        self._replay_entries()
+        return bool(self._published)
+
+    def _replay_entries(self) -> None:
+        self._published.clear()
+        for entry in self._entries:
+            if _split_request_id(entry.request_id)[0] not in self._history_prefixes:
                 continue
             name = str(entry.metadata.get("checkpoint"))
             _, checksum, marker_time_ns = self._parse_request_id(entry.request_id)
@@ -88,9 +118,41 @@ class CheckpointQueue:
                     self._max_restored_marker_time_ns,
                     entry.metadata.get(_SKIPPED_TIME_KEY, marker_time_ns),
                 )
-            position = Position(time_ns, time_ns, parse_step_numbers(name))
+            position = Position(0, time_ns, time_ns, parse_step_numbers(name))
             self._record_publish(name, position, entry.request_id, entry.metadata)
-        return bool(self._published)
+
+    def _adopt_histories(self, checkpoints: list[Checkpoint]) -> None:
+        """Continue the history of each other path that has had one of `checkpoints`."""
+        checkpoints = [item for item in checkpoints if item not in self._compared_checkpoints]
+        if not checkpoints:
+            return
+        self._compared_checkpoints.update(checkpoints)
+        prefixes = set()
+        for entry in self._entries:
+            prefix, hashes, marker_time_ns = _split_request_id(entry.request_id)
+            if prefix in self._history_prefixes or prefix in prefixes:
+                continue
+            skipped = entry.metadata.get(_SKIPPED_KEY, {})
+            for checkpoint in checkpoints:
+                delay_ns = checkpoint.marker_time_ns - marker_time_ns
+                # A copy to another file system may round the time.
+                is_same_time = abs(delay_ns) < TIMESTAMP_RESOLUTION_NS
+                if not is_same_time and (delay_ns > 0 or checkpoint.name not in skipped):
+                    continue
+                if (weights := self._get_weights(checkpoint)) is None:
+                    self._compared_checkpoints.discard(checkpoint)
+                elif weights.fingerprint == skipped.get(checkpoint.name) or (
+                    is_same_time and hashes.startswith(weights.fingerprint)
+                ):
+                    prefixes.add(prefix)
+        if prefixes:
+            logger.warning(
+                "directory=%s has checkpoints that were watched under another path, so only "
+                "newer ones than those are published",
+                self._directory.path,
+            )
+            self._history_prefixes |= prefixes
+            self._replay_entries()
 
     def list_pending(self) -> list[Checkpoint]:
         """Return the checkpoints to try, in order. Publishing one supersedes the older ones.
@@ -101,6 +163,12 @@ class CheckpointQueue:
         new_checkpoints = {*checkpoints} - self._weights.keys()
         if checkpoints:
             self._weights = {item: self._weights.get(item) for item in checkpoints}
+        for checkpoint in new_checkpoints:
+            time_ns = checkpoint.marker_time_ns if self._has_listed else None
+            self._first_marker_times.setdefault(checkpoint.name, time_ns)
+        self._has_listed = True
+        if self._entries:
+            self._adopt_histories(checkpoints)
         pending = []
         for checkpoint in checkpoints:
             if checkpoint in self._superseded:
@@ -131,12 +199,38 @@ class CheckpointQueue:
         return pending[::-1] if is_behind else pending
 
     def create_request_id(self, checkpoint: Checkpoint) -> str:
-        """Raise InvalidWeightsError if it is incomplete. A rename does not change the result."""
-        weights = self._weights[checkpoint] = self._read_weights(checkpoint, is_candidate=True)
-        start, end = self._request_prefix + weights.fingerprint, f"-{checkpoint.marker_time_ns}"
-        published = self._published.get(weights.fingerprint, [])
-        is_from_earlier_release = any(item.request_id == start + end for item in published)
-        return start + end if is_from_earlier_release else start + weights.checksum + end
+        """Select `checkpoint` for a publish. A rename does not change the result.
+
+        Raises InvalidWeightsError if it is incomplete, and RequestConflictError if its marker has
+        confirmed other weights.
+        """
+        marker_time_ns, previous = checkpoint.marker_time_ns, self._weights[checkpoint]
+        may_be_rewritten = self._first_marker_times[checkpoint.name] != marker_time_ns
+        weights = self._read_weights(
+            checkpoint, is_candidate=True, may_be_rewritten=may_be_rewritten
+        )
+        self._weights[checkpoint], self._selected_times = weights, weights.modification_times
+        for item in self._published.get(weights.fingerprint, []):
+            has_marker = self._parse_request_id(item.request_id)[2] == marker_time_ns
+            if has_marker and item.checksum in ("", weights.checksum):
+                return item.request_id
+        if (checkpoint.name, marker_time_ns) in self._published_markers or (
+            previous is not None and _is_overwritten(checkpoint, previous, weights)
+        ):
+            raise RequestConflictError(
+                "its weights have changed, but its marker has not: touch the marker if the "
+                "checkpoint is complete"
+            )
+        return f"{self._request_prefix}{weights.fingerprint}{weights.checksum}-{marker_time_ns}"
+
+    def verify_selected_files(self) -> None:
+        """Raise InvalidWeightsError if a file has changed since `create_request_id` read it."""
+        verify_modification_times(self._selected_times)
+
+    def find_revoked_version(self, request_id: str) -> int | None:
+        """Return the last version that a watcher has made of these weights, if it is revoked."""
+        version = self._versions.get(_split_request_id(request_id)[1])
+        return version if version and version in self._read_revoked_versions() else None
 
     def find_original(self, checkpoint: Checkpoint) -> str | None:
         """Return the name of an older checkpoint to which this one would roll the fleet back."""
@@ -199,12 +293,14 @@ class CheckpointQueue:
         return metadata | ({_SKIPPED_KEY: skipped} if skipped else {})
 
     def mark_published(
-        self, checkpoint: Checkpoint, request_id: str, metadata: Mapping[str, Any]
+        self, checkpoint: Checkpoint, request_id: str, version: int, metadata: Mapping[str, Any]
     ) -> None:
         """`metadata` is that of the log's entry, which a repeated request does not change."""
         self._superseded &= self._weights.keys()
         self._superseded.update(self._list_older(checkpoint))
         self._is_starting = False
+        self._entries = []
+        self._versions[_split_request_id(request_id)[1]] = version
         self._record_publish(checkpoint.name, checkpoint.position, request_id, metadata)
 
     def _was_superseded_before_restart(self, checkpoint: Checkpoint) -> bool:
@@ -233,13 +329,15 @@ class CheckpointQueue:
 
     def _parse_request_id(self, request_id: str) -> tuple[str, str, int]:
         """Return the fingerprint, the checksum and the marker's time."""
-        hashes, _, marker_time = request_id.removeprefix(self._request_prefix).partition("-")
-        return hashes[:HASH_LENGTH], hashes[HASH_LENGTH:], int(marker_time)
+        _, hashes, marker_time_ns = _split_request_id(request_id)
+        return hashes[:HASH_LENGTH], hashes[HASH_LENGTH:], marker_time_ns
 
     def _record_publish(
         self, name: str, position: Position, request_id: str, metadata: Mapping[str, Any]
     ) -> None:
-        fingerprint, checksum, _ = self._parse_request_id(request_id)
+        fingerprint, checksum, marker_time_ns = self._parse_request_id(request_id)
+        self._published_markers.add((name, marker_time_ns))
+        self._first_marker_times[name] = None
         self._last_published = _Published(name, checksum, request_id, position)
         self._published.setdefault(fingerprint, []).append(self._last_published)
         self._names[fingerprint].add(name)
@@ -252,3 +350,19 @@ class CheckpointQueue:
             with contextlib.suppress(WeightcastError):
                 self._weights[checkpoint] = self._read_weights(checkpoint, is_candidate=False)
         return self._weights[checkpoint]
+
+
+def _split_request_id(request_id: str) -> tuple[str, str, int]:
+    """Return the directory's prefix, the fingerprint with the checksum, and the marker's time."""
+    match = _REQUEST_ID.fullmatch(request_id)
+    assert match is not None, f"{request_id=} is not a watcher's"
+    return match[1], match[2], int(match[3])
+
+
+def _is_overwritten(checkpoint: Checkpoint, previous: Weights, weights: Weights) -> bool:
+    """Return whether weights that were ready to publish have changed, other than by new files."""
+    paths = [checkpoint.directory / name for name in previous.file_names]
+    return previous.checksum not in ("", weights.checksum) and any(
+        weights.modification_times.get(path) != previous.modification_times.get(path)
+        for path in paths
+    )

@@ -3,7 +3,7 @@
 import logging
 import math
 import time
-from collections.abc import Awaitable, Callable, Iterator
+from collections.abc import Awaitable, Callable, Collection, Iterator
 from pathlib import Path
 from typing import Any, NamedTuple, TypeVar
 
@@ -23,8 +23,10 @@ from weightcast.errors import (
 )
 from weightcast.log.client import LogClient
 from weightcast.log.entry import LogEntry
-from weightcast.publisher.publisher import Publisher
+from weightcast.publisher.publisher import Publisher, Weights
 from weightcast.publisher.request import PublishedVersion, PublishRequest
+from weightcast.publisher.snapshot import Snapshot
+from weightcast.tensors.input_files import PathLike
 from weightcast.transport.persistent import OriginConnections
 from weightcast.transport.router import Role
 from weightcast.watcher.checkpoint_directory import Checkpoint
@@ -52,6 +54,9 @@ class _Attempt(NamedTuple):
 
 
 class WatchPublisher(Publisher):
+    # It runs once a publish has opened its files. From then on, the publish detects each write.
+    verify_input: Callable[[], None] | None = None
+
     def acquire_epoch(self) -> None:
         """Fence all older publishers now, so that a later one is newer. An outage is waited out."""
         while True:
@@ -59,6 +64,18 @@ class WatchPublisher(Publisher):
                 return self._session.acquire_epoch(PublishRequest(0, None, False, None, None))
             except WeightcastError as error:
                 _wait_to_retry(error)
+
+    def _create_snapshot(
+        self, weights: Weights, extra_files: PathLike | None, request: PublishRequest
+    ) -> Snapshot:
+        snapshot = super()._create_snapshot(weights, extra_files, request)
+        try:
+            if self.verify_input is not None:
+                self.verify_input()
+        except BaseException:
+            snapshot.release()
+            raise
+        return snapshot
 
 
 class CheckpointWatcher:
@@ -129,9 +146,16 @@ class CheckpointWatcher:
                 original_name,
             )
             return None
+        if (version := self._queue.find_revoked_version(request_id)) is not None:
+            logger.warning(
+                "ignored: directory=%s has the weights of version=%d, which is revoked",
+                checkpoint.directory,
+                version,
+            )
+            return None
         metadata = self._queue.create_metadata(checkpoint)
         published = self._publish(checkpoint.directory, request_id, metadata)
-        self._queue.mark_published(checkpoint, request_id, published.metadata)
+        self._queue.mark_published(checkpoint, request_id, published.version, published.metadata)
         return published
 
 
@@ -158,6 +182,10 @@ def read_log_entries(config: ClusterConfig) -> list[LogEntry]:
 def read_head_request_id(config: ClusterConfig) -> str:
     head = uvloop.run(_query_log(config, LogClient.read_head))
     return head.request_id if head else ""
+
+
+def read_revoked_versions(config: ClusterConfig) -> Collection[int]:
+    return uvloop.run(_query_log(config, LogClient.read_revoked_versions)) or ()
 
 
 def _wait_to_retry(error: WeightcastError) -> None:
