@@ -23,6 +23,7 @@ from weightcast.errors import ConfigurationError
 from weightcast.frameworks.casting import NamedTensors, cast_tensors, parse_dtype
 from weightcast.frameworks.trl_rollouts import WeightcastRolloutLoop
 from weightcast.publisher.publisher import Publisher
+from weightcast.system.redaction import redact_url
 from weightcast.transport.plaintext import check_http_host
 
 __all__ = ["WeightcastGRPOTrainer", "WeightcastRolloutLoop"]
@@ -54,6 +55,7 @@ class WeightcastGRPOTrainer(async_grpo_trainer.AsyncGRPOTrainer):  # type: ignor
     ) -> None:
         gateway_url = read_variable("WEIGHTCAST_GATEWAY_URL", gateway_url)
         if not (gateway_url or "").startswith(("http://", "https://")):
+            gateway_url = gateway_url and redact_url(gateway_url)
             raise ConfigurationError(
                 f"{gateway_url=} is not an HTTP or HTTPS URL; set WEIGHTCAST_GATEWAY_URL"
             )

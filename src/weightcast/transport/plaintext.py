@@ -5,6 +5,7 @@ from collections.abc import Iterable
 
 from weightcast.config import ALLOW_PLAINTEXT_VARIABLE, ClusterConfig
 from weightcast.errors import AuthenticationError, ConfigurationError
+from weightcast.system.redaction import redact_url
 from weightcast.transport.resolver import look_up_host, resolve_host
 
 _EXPOSURE = "anyone on the network path could read the weights, the prompts and the API key"
@@ -40,8 +41,8 @@ def check_http_host(config: ClusterConfig, url: str, host: str) -> None:
     """Raise ConfigurationError unless the API key may go to `url`, which does not use HTTPS."""
     if not (config.allows_plaintext or _is_loopback_host(host)):
         raise ConfigurationError(
-            f"cannot send requests to {url} without TLS, because {_EXPOSURE}: use an https:// "
-            f"URL, {_ALTERNATIVE}"
+            f"cannot send requests to {redact_url(url)} without TLS, because {_EXPOSURE}: use an "
+            f"https:// URL, {_ALTERNATIVE}"
         )
 
 

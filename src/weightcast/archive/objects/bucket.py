@@ -11,7 +11,7 @@ from collections.abc import Callable, Iterator, Sequence
 from datetime import timedelta
 from functools import cached_property, partial
 from pathlib import Path
-from typing import TYPE_CHECKING, TypeVar
+from typing import TYPE_CHECKING, TypeVar, cast
 from urllib.parse import unquote, urlsplit
 
 from weightcast.errors import (
@@ -23,10 +23,11 @@ from weightcast.errors import (
 )
 from weightcast.system.directories import sync_directory
 from weightcast.system.randomness import private_random
+from weightcast.system.redaction import redact_url, redact_urls
 
 if TYPE_CHECKING:
     from obstore import ObjectMeta
-    from obstore.store import ObjectStore
+    from obstore.store import ClientConfig, ObjectStore
 
 logger = logging.getLogger(__name__)
 
@@ -52,6 +53,14 @@ _CREDENTIAL_ELEMENT = re.compile(
     r"<(Token-\d+|AWSAccessKeyId|CanonicalRequest\w*|StringToSign\w*|SignatureProvided)>"
     r".*?(</\1>|$)"
 )
+_VARIABLE_PREFIXES = {"s3": "AWS_", "gs": "GOOGLE_", "az": "AZURE_"}
+# The library's options for its HTTP client, except `timeout`.
+_CLIENT_OPTION = re.compile(
+    r"allow_(http|invalid_certificates)|disable_system_certificates|(connect|read)_timeout"
+    r"|default_content_type|http[12]_only|http2_keep_alive_(interval|timeout|while_idle)"
+    r"|http2_max_frame_size|pool_(idle_timeout|max_idle_per_host)"
+    r"|proxy_(url|ca_certificate|excludes)|randomize_addresses|user_agent"
+)
 _SPACE_CAUSE = re.compile(r"status code: 507|No space left|quota exceeded")
 # A storage with checksums of its own answers a read of changed bytes with one of these.
 _DAMAGE_CAUSE = re.compile(
@@ -68,7 +77,7 @@ def validate_archive_url(url: str) -> None:
             "pass credentials and endpoints in the provider's environment variables"
         )
     if not (re.fullmatch(r"(s3|gs|az)://[\w.-]+(/.*)?|file:///.+", url) and url.isprintable()):
-        raise ConfigurationError(f"archive_url={url!r:.200} is not {URL_FORMS}")
+        raise ConfigurationError(f"archive_url={redact_url(url)!r:.200} is not {URL_FORMS}")
 
 
 def retry_until(operation: Callable[[], ResultT], is_expired: Callable[[], bool]) -> ResultT:
@@ -83,6 +92,25 @@ def retry_until(operation: Callable[[], ResultT], is_expired: Callable[[], bool]
             logger.warning("retrying a storage request: error=%r", str(error))
         time.sleep(delay_seconds * private_random.uniform(0.5, 1.0))
         delay_seconds = min(2 * delay_seconds, MAX_RETRY_DELAY_SECONDS)
+
+
+def _read_client_options(url: str) -> dict[str, str]:
+    """The library discards these variables of the provider if it is given any client option."""
+    prefix = _VARIABLE_PREFIXES[urlsplit(url).scheme]
+    return {
+        option: value
+        for name, value in os.environ.items()
+        if value and name.startswith(prefix)
+        if _CLIENT_OPTION.fullmatch(option := name.removeprefix(prefix).lower())
+    }
+
+
+def _redact_credentials(text: str) -> str:
+    """The library quotes its request's URL, and a malformed endpoint or proxy as it was set."""
+    for name, value in os.environ.items():
+        if "@" in value and name.startswith(tuple(_VARIABLE_PREFIXES.values())):
+            text = text.replace(value.rstrip("/"), redact_url(value.rstrip("/")))
+    return _CREDENTIAL_ELEMENT.sub("", " ".join(redact_urls(text).split()))
 
 
 def _inherit_owner(root: Path, names: Sequence[str]) -> None:
@@ -129,7 +157,10 @@ class Bucket:
             return from_url(
                 self.url,
                 # Only an endpoint that the user has set can be http://.
-                client_options={"allow_http": True, "timeout": timeout},
+                client_options=cast(
+                    "ClientConfig",
+                    {"allow_http": True, **_read_client_options(self.url), "timeout": timeout},
+                ),
                 retry_config={
                     "backoff": {"max_backoff": timedelta(seconds=1)},
                     "max_retries": LIBRARY_RETRY_COUNT,
@@ -314,15 +345,15 @@ class Bucket:
             if self._directory is not None:  # After an unmount, every object seems to be missing.
                 (self._directory / ROOT_PREFIX).stat()
         except (BaseError, OSError, ValueError, NotImplementedError) as error:
-            cause = " ".join(str(error).partition("Debug source:")[0].split())
-            cause = _CREDENTIAL_ELEMENT.sub("", cause)
+            cause = _redact_credentials(str(error).partition("Debug source:")[0])
             error_type: type[WeightcastError] = StorageUnavailableError
             if _SPACE_CAUSE.search(cause):
                 error_type = InsufficientSpaceError
             elif action == "open" or _PERMANENT_CAUSE.search(cause):
                 error_type = ConfigurationError
                 cause += "; check the URL, and this process's credentials and endpoint"
-            raise error_type(f"cannot {action} the archive {self.url}: {cause}") from error
+            # A traceback would show the library's error with its credentials.
+            raise error_type(f"cannot {action} the archive {self.url}: {cause}") from None
         except BaseException as error:
             if type(error).__name__ != "PanicException":  # No module exports this class.
                 raise

@@ -15,6 +15,7 @@ from weightcast.engines.external.servers.vllm.api import VllmApi
 from weightcast.engines.interface import Engine
 from weightcast.engines.registry import EngineOptions
 from weightcast.errors import ConfigurationError
+from weightcast.system.redaction import redact_url
 from weightcast.transport.plaintext import check_http_host
 
 API_KEY_VARIABLE = "WEIGHTCAST_SERVER_API_KEY"
@@ -53,6 +54,7 @@ def _parse_server_url(url: str) -> tuple[str, str]:
             if parts.scheme == "http":
                 check_http_host(load_config(origins=()), url, parts.hostname)
             return url.rstrip("/").removesuffix("/v1"), ""
+    url = redact_url(url)
     raise ConfigurationError(f"--server-url {url!r} is not http://HOST:PORT or unix:/PATH")
 
 
