@@ -5,11 +5,14 @@ import contextlib
 import json
 import logging
 import time
+from array import array
+from collections.abc import Iterable, Iterator
 from contextvars import ContextVar
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from http import HTTPStatus
+from itertools import compress
 from pathlib import Path
-from typing import Any, NamedTuple
+from typing import Any, NamedTuple, NoReturn
 
 import aiohttp
 from trl.trainer.async_grpo_trainer import AsyncRolloutLoop, Rollout
@@ -46,15 +49,42 @@ class _Group:
     session: asyncio.Task[_Session]
     remaining_rollout_count: int
     abort: RequestAbortedError | None = None
+    sampled_tokens: set[tuple[int, float]] = field(default_factory=set)  # See `_identify_tokens`.
+    # The requests that an outage has failed, until a retry succeeds: by `id` of the kept payload.
+    failed_requests: dict[int, tuple[object, Exception]] = field(default_factory=dict)
 
 
-_session_id: ContextVar[str | None] = ContextVar("session_id", default=None)
+_current_group: ContextVar[_Group | None] = ContextVar("current_group", default=None)
+
+
+def _identify_tokens(
+    token_ids: Iterable[int], logprobs: Iterable[float]
+) -> Iterator[tuple[int, float]]:
+    """Pair each ID with its float32 logprob. A pair survives slicing and copying of its turn."""
+    return zip(map(int, token_ids), array("f", logprobs), strict=False)
+
+
+def _iterate_sampled_tokens(response: dict[str, Any]) -> Iterator[tuple[int, float]]:
+    for choice in response["choices"]:
+        details = choice.get("logprobs") or {}
+        chat_logprobs = [token["logprob"] for token in details.get("content") or ()]
+        logprobs = details.get("token_logprobs") or chat_logprobs
+        yield from _identify_tokens(choice.get("token_ids") or (), logprobs)
+
+
+def _iterate_trained_tokens(rollout: Any) -> Iterator[tuple[int, float]]:
+    for turn in rollout.turns:
+        mask = [1] * len(turn.output_ids) if turn.output_mask is None else turn.output_mask
+        if any(mask):
+            logprobs = compress(turn.output_log_probs, mask)
+            yield from _identify_tokens(compress(turn.output_ids, mask), logprobs)
 
 
 class WeightcastRolloutLoop(AsyncRolloutLoop):  # type: ignore[misc]
     """Runs every rollout and turn of a group in one gateway session, and so on one version.
 
-    A subclass may override each of TRL's documented hooks, none of which this class uses.
+    A subclass may override each of TRL's documented hooks, none of which this class uses. An error
+    of the fleet drops its group, and a misuse fails the run, even if a hook catches the exception.
     """
 
     def __init__(self, *, run_id: str, audit_path: Path | None, **options: Any) -> None:
@@ -66,6 +96,7 @@ class WeightcastRolloutLoop(AsyncRolloutLoop):  # type: ignore[misc]
         self._open_session_ids: set[str] = set()
         self._metadata_cache: dict[tuple[int, str], dict[str, Any]] = {}  # By version and digest.
         self._consecutive_abort_count = 0
+        self._fatal_error: ConfigurationError | None = None
 
     async def _run_loops(self, stop_event: asyncio.Event) -> None:
         async with OriginConnections(self._cluster_config, Role.PUBLISH) as origins:
@@ -92,54 +123,107 @@ class WeightcastRolloutLoop(AsyncRolloutLoop):  # type: ignore[misc]
             task = asyncio.create_task(self._create_session())
             self._groups[group_id] = _Group(task, self.config.num_generations)
         group = self._groups[group_id]
-        session_id = (await asyncio.shield(group.session)).session_id
-        _session_id.set(session_id)  # Each rollout is a task, and so has its own context.
+        _current_group.set(group)  # Each rollout is a task, and so has its own context.
         result = Rollout([], [], []), None
         try:
+            await asyncio.shield(group.session)
             if group.abort is None:
                 result = await super()._generate_and_score_environment(
                     prompt, tools, group_id, environment
                 )
         except RequestAbortedError as error:
-            group.abort = error
+            group.abort = group.abort or error
+        except Exception:
+            self._raise_fatal_error()
+            if group.abort is None:  # Otherwise the rollout may have wrapped the abort.
+                raise
+        self._raise_fatal_error()
+        if not group.sampled_tokens.issuperset(_iterate_trained_tokens(result[0])):
+            self._fail_run(
+                f"a rollout of {group_id=} trains on a token and logprob that its group's session "
+                "did not sample, so the group could mix versions: call generate_one_turn in the "
+                "rollout's own context, not in a task that groups share, and give other tokens "
+                "output_mask=0"
+            )
         group.remaining_rollout_count -= 1
-        if not group.remaining_rollout_count:
-            await self._delete_session(session_id)
+        if not group.remaining_rollout_count and not group.session.exception():
+            await self._delete_session(group.session.result().session_id)
         return result
 
     async def _score_group(self, group: Any) -> Any:
+        self._raise_fatal_error()
         state = self._groups.pop(group.group_id)
-        self._push_metrics({"weightcast/aborted_group_count": float(state.abort is not None)})
-        if state.abort is None:
+        error = state.abort or next((item for _, item in state.failed_requests.values()), None)
+        self._push_metrics({"weightcast/aborted_group_count": float(error is not None)})
+        if error is None:
             self._consecutive_abort_count = 0
             # TRL has assumed the latest sync, which the fleet may not have served yet.
             group.model_version = state.session.result().model_version
-            return await super()._score_group(group)
+            samples = await super()._score_group(group)
+            self._raise_fatal_error()
+            return samples
         # Its finished rollouts are the short ones, so training on them would bias the policy.
-        logger.warning("dropping a group: group_id=%d error=%r", group.group_id, str(state.abort))
+        logger.warning("dropping a group: group_id=%d error=%r", group.group_id, str(error))
         self._consecutive_abort_count += 1
         # One fault can abort every group that is in flight.
         concurrent_count = self.config.max_concurrent_rollouts // self.config.num_generations
         if self._consecutive_abort_count > concurrent_count + MAX_CONSECUTIVE_ABORTED_GROUPS:
-            raise state.abort
+            raise error
         self._dropped_in_a_row -= 1  # TRL counts an empty result as a group with equal rewards.
         return []
 
     async def _post(
         self, path: str, payload: dict[str, Any], timeout: float, max_retries: int = 3
     ) -> Any:
-        if path.endswith("/completions") and _session_id.get() is None:
-            raise ConfigurationError(
-                "a completion outside its rollout's context has no session, so its group could mix "
-                "versions: start its thread with asyncio.to_thread or copy_context().run"
+        def send_with_retries() -> Any:
+            return self._retry(
+                lambda: self._send_request("POST", path, payload, timeout),
+                f"POST {path}",
+                max_retries,
             )
-        response = await self._retry(
-            lambda: self._send_request("POST", path, payload, timeout), f"POST {path}", max_retries
-        )
-        if self._audit_path is not None and path.endswith("/completions"):
+
+        if not path.endswith("/completions"):
+            return await send_with_retries()
+        group = self._get_running_group()
+        try:
+            response = await send_with_retries()
+        except RequestAbortedError as error:
+            self._get_running_group().abort = error
+            raise
+        except (aiohttp.ClientError, OSError) as error:
+            status = error.status if isinstance(error, aiohttp.ClientResponseError) else 0
+            if status // 100 == 4:  # A rollout may handle an invalid request, such as a long one.
+                group.failed_requests.pop(id(payload), None)
+            else:
+                group.failed_requests[id(payload)] = payload, error
+            raise
+        group.failed_requests.pop(id(payload), None)
+        group.sampled_tokens.update(_iterate_sampled_tokens(response))
+        if self._audit_path is not None:
             with self._audit_path.open("a") as file:
                 file.write(json.dumps({"request": payload, "response": response}) + "\n")
         return response
+
+    def _get_running_group(self) -> _Group:
+        if (group := _current_group.get()) is None:
+            self._fail_run(
+                "a completion outside its rollout's context has no session, so its group could mix "
+                "versions: start its thread with asyncio.to_thread or copy_context().run"
+            )
+        if not group.remaining_rollout_count:
+            self._fail_run(
+                "a completion runs in the context of a group that has ended, so its group could "
+                "mix versions: do not sample in a task that outlives its rollout"
+            )
+        return group
+
+    def _fail_run(self, message: str) -> NoReturn:
+        self._fatal_error = self._fatal_error or ConfigurationError(message)
+        raise self._fatal_error
+
+    def _raise_fatal_error(self) -> None:
+        if self._fatal_error is not None:
+            raise self._fatal_error
 
     async def _create_session(self) -> _Session:
         """Return a session on a version of this run. A worker may still serve an earlier run's."""
@@ -192,8 +276,8 @@ class WeightcastRolloutLoop(AsyncRolloutLoop):  # type: ignore[misc]
         """Raise RequestAbortedError, or an aiohttp error, which TRL retries unless it is a 4xx."""
         config = self._cluster_config
         headers = {"Authorization": f"Bearer {config.api_key}"}
-        if (session_id := _session_id.get()) is not None:
-            headers[SESSION_HEADER] = session_id
+        if (group := _current_group.get()) is not None:
+            headers[SESSION_HEADER] = group.session.result().session_id
         async with self.session.request(
             method,
             self.vllm_server_url + path,
