@@ -291,6 +291,8 @@ class Dispatcher:
             token_count = len(trajectory.token_ids)
             worker_link = self.links.get_link(worker)
             error = await worker_link.run_attempt(trajectory, is_probe, search.wait_seconds)
+            if error is None and is_probe:
+                error = self._refuse_revoked_probe(trajectory, worker)
             if error is None:
                 return
             if isinstance(error, InvalidRequestError):
@@ -316,6 +318,15 @@ class Dispatcher:
                     await self._record_failure(search, error)
             search.last_error = error
             excluded.add(worker)
+
+    def _refuse_revoked_probe(
+        self, probe: Trajectory, worker: WorkerRecord
+    ) -> GenerationError | None:
+        """Unpin `probe` if its worker admits a revoked version, as one with a paused agent does."""
+        if (version := probe.get_pin().version) not in self.view.revoked_versions:
+            return None
+        probe.pin = None
+        return RequestRefusedError(f"worker {worker.address} still serves the revoked {version=}")
 
     def _choose_worker(
         self, keys: AffinityKeys, version: int | None, excluded: set[WorkerRecord], search: _Search
