@@ -99,9 +99,8 @@ class LogFollower:
         self._on_refusal = on_refusal
         self._on_named_models = on_named_models
         self._revoked_versions: set[int] = set()
-        self._holder_id = f"{secrets.token_hex(5)}.{host_id or secrets.token_hex(5)}@{address}"[
-            :MAX_HOLDER_ID_LENGTH
-        ]
+        random_id = secrets.token_hex(5)
+        self._holder_id = f"{random_id}.{host_id or random_id}@{address}"[:MAX_HOLDER_ID_LENGTH]
         self._exchange_holder_id = exchange_holder_id
         self._previous_holder_id = ""
         self._durations: LeaseDurationPolicy | None = None

@@ -9,7 +9,7 @@ from weightcast.agent.adapter_cache import AdapterCache
 from weightcast.agent.adapter_server import AdapterServer
 from weightcast.agent.backfill import add_backfill_routes
 from weightcast.agent.fleet_reporter import FleetReporter
-from weightcast.agent.holder_file import compute_host_id, exchange_holder_id
+from weightcast.agent.holder_file import exchange_holder_id, read_host_id
 from weightcast.agent.host import Host, StoredVersions
 from weightcast.agent.log_follower import LogDivergedError, LogFollower
 from weightcast.agent.log_witness import LogWitness
@@ -154,7 +154,7 @@ class ModelService:
             advertised_address,
             functools.partial(exchange_holder_id, data_directory, advertised_address),
             host.apply_revocations,
-            compute_host_id(data_directory, advertised_address),
+            read_host_id(data_directory, advertised_address),
             lambda: self._stop.is_set() and host.try_disabling_generation(),
             self._witness,
             refuse_log,

@@ -104,7 +104,7 @@ class LocalVersions:
         self._name = name
         self._directory = get_model_directory(Path(agent_directory).absolute(), model)
         self._condition = threading.Condition()
-        self.revocations = RevocationCheck(self._directory)
+        self.revocations = RevocationCheck(self._directory, self._has_seen_agent)
         self._pins: dict[VersionPin, Eviction | None] = {}  # With the last eviction announced.
         # A record counts only if it is from an agent that was seen alive and is not older than one
         # already read. That rejects a directory left from before a reboot or restored from a copy.
@@ -402,6 +402,9 @@ class LocalVersions:
             raise RequestRefusedError(message, ErrorCode.NOT_READY)
         record.check_admitting(get_boot_seconds())
         return record
+
+    def _has_seen_agent(self, agent_id: str) -> bool:
+        return bool(agent_id) and agent_id == self._agent_id
 
     def _check_not_revoked(self, version: int, code: str) -> None:
         if self._pins_check_revocations and (error := self.revocations.find_error(version)):

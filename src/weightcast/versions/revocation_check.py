@@ -3,6 +3,7 @@
 import os
 import threading
 import time
+from collections.abc import Callable
 from pathlib import Path
 
 from weightcast.errors import (
@@ -30,10 +31,17 @@ class RevocationCheck:
 
     An agent confirms a revocation once it has written that file, so no token is valid while the
     file is unreadable. It stays open, so that reading it needs no free descriptor.
+
+    A file's lease counts once the file has named an agent for which `has_seen_agent` is true. One
+    that is left from an earlier boot, or restored from a copy, has a deadline that proves nothing.
     """
 
-    def __init__(self, agent_directory: Path) -> None:
+    def __init__(
+        self, agent_directory: Path, has_seen_agent: Callable[[str], bool] = lambda agent_id: True
+    ) -> None:
         self._path = agent_directory / ADMISSION_FILE
+        self._has_seen_agent = has_seen_agent
+        self._is_file_trusted = False
         self._descriptor = -1
         self._is_closed = False
         self._read_error = ""
@@ -70,14 +78,16 @@ class RevocationCheck:
                 self._read_error = str(error)
             else:
                 versions = set(record.revoked_versions)
+                self._is_file_trusted |= self._has_seen_agent(record.agent_id)
+                deadline_seconds = record.deadline_boot_seconds if self._is_file_trusted else 0.0
                 # With a lease the record is complete, and a restored log may have lost some.
-                has_lease = now_seconds < record.deadline_boot_seconds
+                has_lease = now_seconds < deadline_seconds
                 self._revoked_versions = (
                     versions if has_lease else versions | self._revoked_versions
                 )
-                if record.deadline_boot_seconds:
+                if deadline_seconds:
                     pin_seconds = record.max_pin_seconds or 0.0
-                    self._generation_deadline_seconds = record.deadline_boot_seconds + pin_seconds
+                    self._generation_deadline_seconds = deadline_seconds + pin_seconds
                 elif record.is_generation_disabled:
                     self._generation_deadline_seconds = 0.0
                 self._read_error = ""
@@ -97,6 +107,7 @@ class RevocationCheck:
         if self._descriptor < 0 or self._is_outdated():
             self._close_file()
             self._generation_deadline_seconds = 0.0  # A deleted file may have disabled generation.
+            self._is_file_trusted = False
             self._descriptor = os.open(self._path, os.O_RDONLY)
         for delay_seconds in _RETRY_DELAYS_SECONDS:
             if (record := read_admission_file(self._descriptor)) is not None:
