@@ -3,6 +3,7 @@
 import heapq
 import secrets
 from collections import Counter
+from collections.abc import KeysView, Mapping
 from itertools import islice
 
 from weightcast.fleet.messages import ChangeCursor
@@ -50,6 +51,10 @@ class SessionStore:
         return len(self._blocks)
 
     @property
+    def block_ids(self) -> KeysView[str]:
+        return self._sequences.keys()
+
+    @property
     def cursor(self) -> ChangeCursor:
         return ChangeCursor(self._log_id, self.next_sequence)
 
@@ -95,6 +100,21 @@ class SessionStore:
         if byte_index < len(block.created) and block.created[byte_index] & bit:
             return block.header, False
         return None
+
+    def get_start_seconds(self, block_id: str) -> float:
+        return self._blocks[self._sequences[block_id]].header.start_seconds
+
+    def replace_start_times(self, start_times: Mapping[str, float | None]) -> None:
+        """Date the blocks with these IDs again, even expired ones. None removes a block."""
+        for heap in (self._expiry_heap, self._removal_heap):
+            heap[:] = [item for item in heap if item[1] not in start_times]
+            heapq.heapify(heap)
+        for block_id, start_seconds in start_times.items():
+            block = self._blocks.pop(self._sequences.pop(block_id))
+            self._format_1_count -= not block.header.key
+            self._add_open_count(block.header, -self._session_counts.pop(block_id, 0))
+            if start_seconds is not None:
+                self.merge_block(block, start_seconds - block.header.start_seconds)
 
     def read_changes(
         self, cursor: ChangeCursor, max_count: int

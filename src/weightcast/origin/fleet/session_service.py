@@ -3,7 +3,8 @@
 import asyncio
 import logging
 import math
-from collections.abc import Callable, Collection, Mapping
+from collections.abc import Callable, Collection, Iterator, Mapping
+from contextlib import contextmanager
 from itertools import starmap
 from pathlib import Path
 
@@ -27,6 +28,7 @@ from weightcast.sessions.messages import (
     SessionClock,
     WaitForSessionChanges,
 )
+from weightcast.sessions.start_times import ReportedStartTimes
 from weightcast.sessions.store import SessionStore
 from weightcast.system.idle import wait_for_poll
 from weightcast.system.runtime import get_boot_seconds, read_boot_id, wait_for_event
@@ -50,6 +52,7 @@ EXPIRY_INTERVAL_SECONDS = 0.5
 SAVE_RETRY_DELAY_SECONDS = 1.0
 SETTINGS_POLL_INTERVAL_SECONDS = 0.05
 CATCH_UP_REASON = "the origin is copying sessions from the other origins"
+_DISK_SOURCE, _GATEWAY_SOURCE = "disk", "gateway"  # Of a block. Any other source is an origin.
 
 
 class SessionService:
@@ -70,6 +73,9 @@ class SessionService:
         self._file, settings = SessionFile(data_directory), get_settings()
         self._file.load_blocks(self._store, settings.max_pin_seconds if settings else None)
         self._store.expire_blocks(get_boot_seconds())
+        self._start_times = ReportedStartTimes(self._store)
+        stored_blocks, _ = self._store.read_changes(ChangeCursor(), self._store.block_count)
+        self._start_times.record_blocks(_DISK_SOURCE, stored_blocks if other_origins else (), 0.0)
         self._saved_cursor = ChangeCursor() if self._file.needs_rewrite else self._store.cursor
         self._save_error = ""
         self._refill_sequence = self._store.next_sequence  # Ends what the disk lacked at the start.
@@ -122,6 +128,8 @@ class SessionService:
             refused_ids = store.list_refused_ids(batch.writes)
             blocks = [block for block in batch.writes if block.header.block_id not in refused_ids]
             self._merge_blocks(blocks, batch.clock_offset_seconds)
+            if not self.has_caught_up.is_set():
+                self._start_times.record_blocks(_GATEWAY_SOURCE, blocks, batch.clock_offset_seconds)
         has_caught_up, now_seconds = self.has_caught_up.is_set(), get_boot_seconds()
         self._record_sender(connection, now_seconds)
         return SessionBatchReply(
@@ -151,7 +159,9 @@ class SessionService:
         return SessionChanges(blocks, cursor, has_more, has_caught_up, get_boot_seconds())
 
     async def _wait_for_changes(self, _: Connection, message: WaitForSessionChanges) -> None:
-        if message.cursor == self._store.cursor:
+        if not self.has_caught_up.is_set():  # The caller accepts no block before that.
+            await wait_for_event(self.has_caught_up, MAX_IDLE_WAIT_SECONDS)
+        elif message.cursor == self._store.cursor:
             await wait_for_event(self._has_changed, MAX_IDLE_WAIT_SECONDS)
 
     def _check_cluster_id(self, cluster_id: str) -> None:
@@ -162,10 +172,15 @@ class SessionService:
 
     def _merge_blocks(self, blocks: list[SessionBlock], clock_offset_seconds: float) -> None:
         """Also expires blocks."""
+        with self._announce_changes():
+            for block in blocks:
+                self._store.merge_block(block, clock_offset_seconds)
+
+    @contextmanager
+    def _announce_changes(self) -> Iterator[None]:
         store = self._store
         sequence, versions = store.next_sequence, set(store.open_counts)
-        for block in blocks:
-            store.merge_block(block, clock_offset_seconds)
+        yield
         store.expire_blocks(get_boot_seconds())
         if store.next_sequence != sequence:
             self._has_changed.set()
@@ -215,7 +230,13 @@ class SessionService:
         peer_count = len(self._other_origins)
         required_count = get_recovery_peer_count(peer_count + 1)
         copied_origins = self._copied_origins
-        if len(copied_origins) == peer_count or sum(copied_origins.values()) >= required_count:
+        is_complete = sum(copied_origins.values()) >= required_count
+        if len(copied_origins) == peer_count or is_complete:
+            if peer_count:
+                sources = [_GATEWAY_SOURCE, *filter(copied_origins.get, copied_origins)]
+                with self._announce_changes():
+                    self._start_times.correct_store(sources, is_complete)
+            self._refill_sequence = self._store.next_sequence
             self.has_caught_up.set()
 
     async def _copy_forever(self, origin: PersistentConnection) -> None:
@@ -255,8 +276,12 @@ class SessionService:
         while (reply_seconds := get_boot_seconds()) - start_seconds > COPY_TIMEOUT_SECONDS:
             start_seconds, read = reply_seconds, ReadSessionClock()
             clock = await call(read, SessionClock, timeout_seconds=COPY_TIMEOUT_SECONDS)
-        self._merge_blocks(changes.blocks, reply_seconds - clock.boot_seconds)
+        if self.has_caught_up.is_set() and not changes.has_caught_up:
+            raise NotReadyError(CATCH_UP_REASON)  # Only its wall clock may have dated its blocks.
+        offset_seconds = reply_seconds - clock.boot_seconds
+        self._merge_blocks(changes.blocks, offset_seconds)
         if not self.has_caught_up.is_set():
+            self._start_times.record_blocks(origin, changes.blocks, offset_seconds)
             self._refill_sequence = self._store.next_sequence
             if not (changes.has_more or self._copied_origins.get(origin)):
                 self._copied_origins[origin] = changes.has_caught_up
