@@ -2,6 +2,7 @@
 
 import json
 import re
+import urllib.error
 import urllib.request
 
 import pytest
@@ -91,6 +92,18 @@ def test_sparse_versions_come_from_the_history_and_others_from_the_archive(start
     assert fleet.count_reloads() == (2, 0)
     fleet.assert_served(5)
     assert fleet.count_reloads() == (2, 1)
+
+
+def test_revoked_version_in_the_history_only_leads_to_older_ones(start_fleet):
+    fleet = start_fleet()
+    fleet.publish_versions(8)
+    weightcast.revoke_version(2)
+    with pytest.raises(urllib.error.HTTPError, match="410"):
+        fleet.assert_served(2)
+    versions = weightcast.LocalVersions(fleet.cluster.agents[0].data_directory)
+    with versions, pytest.raises(weightcast.VersionRevokedError):
+        versions.pin_old_version(2)
+    fleet.assert_served(1)
 
 
 def test_skipped_versions_and_those_before_a_restart_are_fetched(start_fleet):

@@ -1,12 +1,14 @@
 """A publisher whose first publish repeats a request_id is still the newer one."""
 
 import shutil
+from unittest import mock
 
 import numpy
 import pytest
 
 import weightcast
 from tests.publisher.test_publish_command import start_watcher, write_checkpoint  # noqa: F401
+from weightcast.log.client import LogClient
 
 
 def create_weights(value):
@@ -21,6 +23,15 @@ def test_repeated_request_fences_the_older_publisher(cluster):
             older.publish(create_weights(2))
         assert older.publish(create_weights(1), request_id="step-1").version == 1
         assert newer.publish(create_weights(3)).version == 2
+
+
+def test_older_entry_that_is_chosen_during_a_retry_fences_no_publisher(cluster, monkeypatch):
+    with weightcast.Publisher() as older, weightcast.Publisher() as newer:
+        older.publish(create_weights(1), request_id="step-1")
+        with monkeypatch.context() as patch:  # The entry is undecided until the retry's commit.
+            patch.setattr(LogClient, "read_head", mock.AsyncMock(return_value=None))
+            assert newer.publish(create_weights(1), request_id="step-1").version == 1
+        assert newer.publish(create_weights(2)).version == 2
 
 
 def test_conflicting_request_fences_no_publisher(cluster):
