@@ -309,6 +309,15 @@ with weightcast.DistributedPublisher() as publisher:
         publish(publisher, iter(weights.items()), dtype="float16", **options)
         publish(publisher, weights, dtype="float16" if rank else None, **options)
         save_expected_weights()
+    elif scenario == "tied_head":
+        embedding = torch.arange(36.0).reshape(6, 6)
+        options = {"extra_files": work_directory / "model", "allow_schema_change": True}
+        for head in (embedding.clamp(max=34), embedding.clone()):
+            tensors = {"model.embed_tokens.weight": embedding, "lm_head.weight": head}
+            rows = {n: distribute_tensor(tensor, mesh, [Shard(0)]) for n, tensor in tensors.items()}
+            stages = dict(list(tensors.items())[rank : rank + 1])
+            for items in (rows, iter(rows.items()), tensors, stages):
+                publish(publisher, items, **options)
     elif scenario == "quantization":
         publish_quantized_shards()
     elif scenario.startswith("device="):

@@ -12,6 +12,7 @@ import transformers
 
 import weightcast
 from tests.publisher.test_distributed import load_tensors
+from tests.publisher.test_inputs import EMPTY_GGUF
 from tests.support.tiny_model import write_tiny_model
 from weightcast.tensors.cast import BLOCK_ELEMENT_COUNT, TensorCast
 from weightcast.tensors.flat_tensor import flatten_tensor
@@ -100,7 +101,7 @@ def test_a_cast_allocates_no_copy_of_a_tensor():
 
 def test_invalid_arguments_publish_nothing(cluster, tmp_path, caplog):
     weights = dict.fromkeys(["embed_tokens.weight", "lm_head.weight"], torch.ones(3))
-    (tmp_path / "model.gguf").write_bytes(b"weights")
+    (tmp_path / "model.gguf").write_bytes(EMPTY_GGUF)
     with weightcast.Publisher() as publisher:
         for options in ({"dtype": "int8"}, {"dtype": ""}, {"dtype": "float16", "keep_dtype": 1}):
             with pytest.raises(weightcast.ConfigurationError, match="dtype="):

@@ -97,6 +97,17 @@ def test_sharded_model_and_adapter_have_the_tensors_that_loaders_read(fetch_vers
     assert list_values(adapter) == list_values(ADAPTER)
 
 
+def test_tied_output_head_must_equal_an_embedding_of_another_rank(cluster, tmp_path):
+    (tmp_path / "model").mkdir()
+    (tmp_path / "model/config.json").write_text('{"tie_word_embeddings": true}')
+    results = run_ranks("tied_head", tmp_path)
+    assert len(results) == RANK_COUNT
+    for rank_results in results:
+        outcomes = [result["outcome"] for result in rank_results]
+        assert all("lm_head.weight differs from" in str(outcome) for outcome in outcomes[1:5])
+        assert outcomes[5:] == [2, 3, 4, 5]
+
+
 def test_each_rank_casts_its_own_shards(fetch_version, tmp_path):
     results = run_ranks("cast", tmp_path)
     assert len(results) == RANK_COUNT

@@ -52,6 +52,13 @@ def write_gguf(path):
     path.write_bytes(header + bytes(-len(header) % 64 + 2 * 34))
 
 
+FILE_WRITERS = {
+    "model.gguf": write_gguf,
+    "pytorch_model.bin": lambda path: torch.save({"weight": torch.ones(10)}, path),
+    "weights.npy": lambda path: numpy.save(path, numpy.ones(10)),
+}
+
+
 def open_directory(directory):
     input_files = InputFiles()
     try:
@@ -60,15 +67,47 @@ def open_directory(directory):
         input_files.close()
 
 
-@pytest.mark.parametrize("name", ["model.gguf", "pytorch_model.bin"])
+@pytest.mark.parametrize("name", list(FILE_WRITERS))
 def test_truncated_weights_are_refused(tmp_path, name):
-    path = tmp_path / name
-    write_gguf(path) if name == "model.gguf" else torch.save({"weight": torch.ones(10)}, path)
+    FILE_WRITERS[name](path := tmp_path / name)
     open_directory(tmp_path)
-    for size in reversed(range(8, path.stat().st_size)):
+    for size in reversed(range(path.stat().st_size)):
         os.truncate(path, size)
         with pytest.raises(weightcast.InvalidWeightsError, match=f"{name} is truncated"):
             open_directory(tmp_path)
+
+
+@pytest.mark.parametrize("name", list(FILE_WRITERS))
+def test_weights_whose_header_is_only_reserved_are_refused(tmp_path, name):
+    FILE_WRITERS[name](path := tmp_path / name)
+    path.write_bytes(bytes(16) + path.read_bytes()[16:])
+    with pytest.raises(weightcast.InvalidWeightsError, match="header is not written"):
+        open_directory(tmp_path)
+
+
+def test_only_a_rank_of_a_distributed_checkpoint_may_write_an_empty_file(tmp_path):
+    (tmp_path / "__1_0.distcp").touch()
+    open_directory(tmp_path)
+    (tmp_path / "model.onnx").touch()
+    with pytest.raises(weightcast.InvalidWeightsError, match=r"model\.onnx is truncated"):
+        open_directory(tmp_path)
+
+
+@pytest.mark.parametrize(
+    ("fields", "expected_message"),
+    [
+        ('"shape":[0],"dtype":"U8"}', "'dtype' twice"),
+        ('"shape":[0]},"__metadata__":{},"__metadata__":{}', "'__metadata__' twice"),
+        (f'"shape":[{1 << 40},{1 << 40},0]}}', "overflow"),
+    ],
+)
+def test_safetensors_header_that_the_library_rejects_is_refused(tmp_path, fields, expected_message):
+    header = f'{{"a":{{"dtype":"F32","data_offsets":[0,0],{fields}}}'.encode()
+    (path := tmp_path / "model.safetensors").write_bytes(struct.pack("<Q", len(header)) + header)
+    with pytest.raises(safetensors.SafetensorError):
+        safetensors.numpy.load_file(path)
+    with pytest.raises(weightcast.InvalidWeightsError, match=expected_message):
+        open_directory(tmp_path)
 
 
 def test_settings_with_an_access_token_are_refused_without_quoting_it(tmp_path):

@@ -21,6 +21,7 @@ from weightcast.tensors.tensor_files import build_shard_files, collect_tensors, 
 from weightcast.tensors.validation import check_model_layout
 from weightcast.versions.tensors import map_tensors
 
+EMPTY_GGUF = b"GGUF\3\0\0\0" + bytes(16)  # It has no tensor and no metadata.
 ONES = numpy.ones(4, numpy.float32)
 
 
@@ -233,20 +234,24 @@ def test_tensor_whose_storage_was_freed_is_refused():
 
 def test_directory_follows_symbolic_links(tmp_path):
     (tmp_path / "blobs").mkdir()
-    (tmp_path / "blobs/hash").write_bytes(b"weights")
+    (tmp_path / "blobs/hash").write_bytes(EMPTY_GGUF)
     (tmp_path / "model").mkdir()
     (tmp_path / "model/model.gguf").symlink_to("../blobs/hash")
     (tmp_path / "model/linked").symlink_to("../blobs")
     (tmp_path / "model/empty").touch()
-    expected = {"empty": b"", "linked/hash": b"weights", "model.gguf": b"weights"}
+    expected = {"empty": b"", "linked/hash": EMPTY_GGUF, "model.gguf": EMPTY_GGUF}
     assert take_snapshot(tmp_path / "model", include="*") == expected
-    assert take_snapshot(str(tmp_path / "model/model.gguf")) == {"model.gguf": b"weights"}
+    assert take_snapshot(str(tmp_path / "model/model.gguf")) == {"model.gguf": EMPTY_GGUF}
 
 
 def write_files(directory, names):
     for name in names:
         (directory / name).parent.mkdir(parents=True, exist_ok=True)
-        (directory / name).write_text("{}")
+        path = directory / name
+        if path.suffix == ".npy":
+            numpy.save(path, ONES)
+        else:
+            path.write_bytes(EMPTY_GGUF if path.suffix == ".gguf" else b"{}")
 
 
 def test_extra_files_add_everything_but_weights(model_directory):
@@ -364,6 +369,7 @@ SHARD = "model-00002-of-00002.safetensors"
             lambda path: [(path / n).unlink() for n in (SHARD, "model.safetensors.index.json")],
             f"shard {SHARD} is missing",
         ),
+        (lambda path: (path / "model.safetensors.index.json").unlink(), "index.json is missing"),
         (lambda path: (path / "config.json").write_text("{"), "config.json is not valid JSON"),
         (lambda path: (path / "config.json").write_text("{}", "utf-8-sig"), "config.json.*BOM"),
         (lambda path: (path / "tokenizer.json").write_text('{"a": ['), "tokenizer.json is not"),
@@ -422,3 +428,44 @@ def test_index_of_torch_shards_without_any_shard_is_refused(tmp_path):
     (tmp_path / "pytorch_model.bin.index.json").write_text(json.dumps(index))
     with pytest.raises(InvalidWeightsError, match="bin', which is missing"):
         take_snapshot(tmp_path)
+
+
+def test_torch_shards_of_a_model_need_their_index(tmp_path):
+    write_files(tmp_path, ["config.json", "pytorch_model-00001-of-00001.bin"])
+    with pytest.raises(InvalidWeightsError, match=r"bin\.index\.json is missing"):
+        take_snapshot(tmp_path)
+
+
+def test_layers_that_add_adapter_injects_are_refused_unless_the_model_has_code(tmp_path):
+    names = ("base_layer.weight", "lora_A.default.weight", "lora_B.default.weight")
+    weights = {f"model.layers.0.self_attn.q_proj.{name}": ONES for name in names}
+    write_files(tmp_path, ["config.json"])
+    with pytest.raises(InvalidWeightsError, match=r"base_layer\.weight.*merged model"):
+        take_snapshot(weights, tmp_path)
+    (tmp_path / "config.json").write_text('{"auto_map": {}}')
+    assert take_snapshot(weights, tmp_path).keys() == {"config.json", "model.safetensors"}
+
+
+@pytest.mark.parametrize("other_name", ["policy/model.safetensors", "rollouts.pt"])
+def test_unreadable_component_is_refused(tmp_path, monkeypatch, other_name):
+    def deny_listing(list_directory):
+        def list_or_raise(path):
+            if os.path.basename(path) == "value":
+                raise PermissionError(13, "Permission denied", path)
+            return list_directory(path)
+
+        return list_or_raise
+
+    for name in (other_name, "value/model.safetensors"):
+        (tmp_path / name).parent.mkdir(exist_ok=True)
+        safetensors.numpy.save_file({"a": ONES}, tmp_path / name)
+    with monkeypatch.context() as patch:  # Permissions do not stop root.
+        patch.setattr(os, "listdir", deny_listing(os.listdir))
+        patch.setattr(os, "scandir", deny_listing(os.scandir))
+        with pytest.raises(InvalidWeightsError, match="value: Permission denied"):
+            take_snapshot(tmp_path)
+
+
+def test_empty_raw_tensor_whose_dimensions_overflow_is_refused():
+    with pytest.raises(InvalidWeightsError, match="overflow"):
+        take_snapshot({"a": RawTensor("F32", (1 << 40, 1 << 40, 0), b"")})

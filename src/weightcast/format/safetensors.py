@@ -4,7 +4,10 @@ A file is an 8-byte little-endian header length, a JSON header, then the tensors
 A tied tensor is stored once; `__metadata__` maps each of its other names to the stored name.
 """
 
+import json
+import math
 import posixpath
+from collections import Counter
 from collections.abc import Iterable, Mapping
 from typing import Annotated, NamedTuple
 
@@ -155,6 +158,29 @@ def decode_header(prefix: bytes | memoryview, file_size: int, file_name: str) ->
     ):
         aliases = certain_aliases
     return Header(tensors, aliases)
+
+
+def check_shape_size(dtype: str, shape: tuple[int, ...]) -> None:
+    """Raise ValueError if a loader's size or strides overflow, which an empty tensor's can."""
+    if DTYPE_BITS[dtype] * math.prod(filter(None, shape)) >= 1 << 63:
+        raise ValueError(f"the dimensions of {shape=} overflow 64 bits")
+
+
+def check_new_header(prefix: bytes, header: Header, file_name: str) -> None:
+    """Refuse what loaders reject. `decode_header` accepts it, as stored versions may have it."""
+
+    def check_keys(pairs: list[tuple[str, object]]) -> None:
+        if len(dict(pairs)) < len(pairs):
+            [(key, _)] = Counter(key for key, _ in pairs).most_common(1)
+            raise ValueError(f"its header has the key {key[:200]!r} twice in one object")
+
+    try:
+        json.loads(prefix[LENGTH_PREFIX_SIZE:], object_pairs_hook=check_keys)
+        for tensor in header.tensors:
+            if not tensor.length:
+                check_shape_size(tensor.dtype, tensor.shape)
+    except (ValueError, RecursionError) as error:
+        raise _make_error(file_name, str(error)[:400]) from error
 
 
 def _is_parameter_name(alias: str, stored_name: str) -> bool:

@@ -6,6 +6,7 @@ safetensors file. A rank therefore copies, hashes and uploads about 1/N of the m
 
 import contextlib
 import itertools
+import operator
 from collections.abc import ItemsView, Iterable, Mapping, Sequence
 from typing import Any, NamedTuple
 
@@ -15,7 +16,7 @@ from blake3 import blake3
 
 from weightcast.config import GIB
 from weightcast.errors import ConfigurationError, InvalidWeightsError
-from weightcast.format.manifest import FileSpec
+from weightcast.format.manifest import MAX_CHUNK_SIZE, ChunkRange, FileSpec
 from weightcast.publisher.publisher import Publisher
 from weightcast.publisher.ranks.device_exchange import (
     DeviceExchange,
@@ -43,6 +44,7 @@ from weightcast.tensors.flat_tensor import FlatTensor, iterate_shapes
 from weightcast.tensors.input_files import InputFiles, PathLike
 from weightcast.tensors.model_format import ModelFormat
 from weightcast.tensors.source import Segment, SkippedSegment, Source, SourceFile
+from weightcast.tensors.validation import check_tied_contents, locate_tied_tensors
 
 _TRANSFER_BATCH_SIZE = 1 * GIB  # Of whole tensors; bounds the host copies of accelerator shards.
 
@@ -230,6 +232,8 @@ class DistributedPublisher(Publisher):
             group.run_on_all(read_source, None, request)
             if needs_host_transfer:
                 _transfer_shards(plans, local_shards, snapshots[0], group, request)
+            if model_format.ties_output_head:
+                _compare_tied_tensors(sources[0], snapshots[0], group, request)
         except BaseException:
             input_files.close()
             for snapshot in snapshots:
@@ -298,3 +302,26 @@ def _transfer_shards(
         if batch_size >= _TRANSFER_BATCH_SIZE * group.size or plan is plans[-1]:
             group.transfer_tensors(sends, receives, request)
             sends, receives, batch_size = [], [], 0
+
+
+def _compare_tied_tensors(
+    source: Source, snapshot: Snapshot, group: GlooGroup, request: PublishRequest
+) -> None:
+    """Raise on every rank if a stored output head differs from the embedding that it is tied to."""
+
+    def hash_own_tensors() -> dict[str, bytes]:
+        digests = {}
+        for file_index, tensor in tensors:
+            if source.files[file_index].is_local:
+                hasher = blake3()
+                byte_range = ChunkRange(file_index, tensor.offset, tensor.length)
+                for part in byte_range.split_range(MAX_CHUNK_SIZE):
+                    snapshot.read_range(part, content := memoryview(bytearray(part.length)))
+                    hasher.update(content)
+                digests[tensor.name] = hasher.digest()
+        return digests
+
+    if tensors := locate_tied_tensors(source):
+        digests_by_rank = group.run_on_all(hash_own_tensors, dict[str, bytes], request)
+        digests = {name: digest for items in digests_by_rank for name, digest in items.items()}
+        check_tied_contents(digests, operator.eq)

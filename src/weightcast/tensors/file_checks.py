@@ -4,15 +4,20 @@ import math
 import os
 import re
 import struct
+import tokenize
 import zipfile
 from typing import BinaryIO
 
+from numpy.lib import format as numpy_format
+
 from weightcast.config import MIB
 from weightcast.errors import InvalidWeightsError
-from weightcast.tensors.model_directory import is_weight_file
+from weightcast.tensors.model_directory import compile_patterns, is_weight_file
 
 _MAX_SETTINGS_SIZE = 16 * MIB
 _HUGGING_FACE_TOKEN = re.compile(rb'"(?:hf|api_org)_[A-Za-z]{34}"')
+_ZIP_START = b"PK\3\4"
+_TORCH_FILE_NAME = compile_patterns("*pytorch_model*.bin adapter_model.bin *.pt *.pth")
 _GGUF_STARTS = (b"GGUF\2\0\0\0", b"GGUF\3\0\0\0")  # Little-endian, versions 2 and 3.
 _GGUF_STRING, _GGUF_ARRAY = 8, 9
 _GGUF_VALUE_SIZES = {0: 1, 1: 1, 2: 2, 3: 2, 4: 4, 5: 4, 6: 4, 7: 1, 10: 8, 11: 8, 12: 8}
@@ -32,12 +37,43 @@ def check_file_content(file: BinaryIO, name: str) -> None:
         raise InvalidWeightsError(
             f"{name} contains a Hugging Face access token, which every host could read: remove it"
         )
-    if is_weight_file(os.path.basename(name)):
+    if is_weight_file(base_name := os.path.basename(name)):
         start = file.read(8)
-        if start.startswith(b"PK\3\4") and not zipfile.is_zipfile(file):  # As `torch.save` writes.
+        if _lacks_header(base_name, start):
+            raise InvalidWeightsError(f"{name} is truncated, or its header is not written yet")
+        if start.startswith(numpy_format.MAGIC_PREFIX) and not _is_npy_complete(file):
+            raise InvalidWeightsError(f"{name} is truncated, or its NumPy header is invalid")
+        if start.startswith(_ZIP_START) and not zipfile.is_zipfile(file):  # As `torch.save` writes.
             raise InvalidWeightsError(f"{name} is truncated: its ZIP archive has no directory")
         if start in _GGUF_STARTS and not _is_gguf_complete(file):
             raise InvalidWeightsError(f"{name} is truncated, or its GGUF header is invalid")
+
+
+def _lacks_header(name: str, start: bytes) -> bool:
+    """`start` has the first 8 bytes. A writer may reserve a header with zeros, and fill it last."""
+    suffix = os.path.splitext(name)[1].lower()
+    if magic := {".gguf": b"GGUF", ".npy": numpy_format.MAGIC_PREFIX}.get(suffix):
+        return len(start) < 8 or not start.startswith(magic)
+    if _TORCH_FILE_NAME.match(name):
+        return _ZIP_START.startswith(start) or not any(start)
+    return not start and suffix != ".distcp"  # A rank without tensors writes an empty one.
+
+
+def _is_npy_complete(file: BinaryIO) -> bool:
+    file.seek(0)
+    try:
+        version = numpy_format.read_magic(file)
+        if version not in ((1, 0), (2, 0)):
+            return True
+        shape, _, dtype = (
+            numpy_format.read_array_header_1_0(file)
+            if version == (1, 0)
+            else numpy_format.read_array_header_2_0(file)
+        )
+    except (ValueError, TypeError, SyntaxError, tokenize.TokenError):
+        return False
+    data_size = 0 if dtype.hasobject else math.prod(shape) * dtype.itemsize
+    return bool(file.tell() + data_size <= os.fstat(file.fileno()).st_size)
 
 
 def _is_gguf_complete(file: BinaryIO) -> bool:

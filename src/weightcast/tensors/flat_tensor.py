@@ -14,6 +14,7 @@ from weightcast.format.safetensors import (
     DTYPE_NAMES,
     MAX_DIMENSION_COUNT,
     METADATA_KEY,
+    check_shape_size,
     compute_tensor_length,
 )
 from weightcast.tensors.source import MemorySegment, Segment
@@ -106,4 +107,5 @@ def _flatten_raw_tensor(name: str, tensor: RawTensor) -> FlatTensor:
             f"data has {content.length} bytes, but dtype={tensor.dtype} with {shape=} "
             f"has {expected_length}"
         )
+    check_shape_size(tensor.dtype, shape)
     return FlatTensor(name, tensor.dtype, shape, content)

@@ -8,9 +8,7 @@ from pathlib import Path
 
 from weightcast.errors import InvalidWeightsError
 from weightcast.format.model_files import ADAPTER_CONFIGURATION_NAME, BASE_MODEL_NAME, format_names
-from weightcast.format.safetensors import (
-    SAFETENSORS_SUFFIX,
-)
+from weightcast.format.safetensors import SAFETENSORS_SUFFIX, check_new_header
 from weightcast.system.parallel import MAX_THREAD_COUNT, run_in_parallel
 from weightcast.system.runtime import raise_descriptor_limit
 from weightcast.tensors.base_model import resolve_base_model_file
@@ -134,6 +132,7 @@ class InputFiles:
                 check_file_content(file, name)
             return SourceFile(name, [content])
         prefix, header = read_header(content)
+        check_new_header(prefix, header, str(path))
         # The header is not copied again, so the published one is the validated one.
         tensors = FileSegment(str(path), descriptor, len(prefix), size - len(prefix), content.reads)
         return SourceFile(name, [MemorySegment.from_buffer(prefix), tensors], header)

@@ -96,7 +96,7 @@ def select_model_names(directory: Path, names: Set[str], *, skips_weights: bool)
     if not any(map(_is_model_name, weight_names)) and any(
         _is_model_name(path.name)
         for name in directory_names
-        for path in (directory / name).glob("*")
+        for path in (directory / name).iterdir()
     ):
         weight_names = set()  # A run's directory, whose own files are data.
     elif (
@@ -129,7 +129,7 @@ def _is_component(directory: Path) -> bool:
 
 def _has_model(directory: Path) -> bool:
     """Return whether a name or a configuration identifies files of `directory` as weights."""
-    names = {path.name for path in directory.glob("*")}
+    names = {path.name for path in directory.iterdir()}
     if not any(pattern.match(name) for name in names for pattern in _CHECKPOINT_FORMATS):
         return False
     return bool(_COMPONENT_NAME.fullmatch(directory.name)) or _has_model_layout(directory, names)

@@ -1,8 +1,8 @@
 """Checks that stop a version which an engine would load wrongly, or only in part."""
 
 import re
-from collections.abc import Container
-from typing import Any
+from collections.abc import Callable, Container, Mapping
+from typing import Any, TypeVar
 
 from weightcast.errors import InvalidWeightsError
 from weightcast.format.model_files import (
@@ -14,7 +14,7 @@ from weightcast.format.model_files import (
     decode_shard_index,
     format_names,
 )
-from weightcast.format.safetensors import MAX_HEADER_SIZE, build_schema, get_name_prefix
+from weightcast.format.safetensors import MAX_HEADER_SIZE, TensorSpec, build_schema, get_name_prefix
 from weightcast.tensors.source import (
     SegmentSlice,
     Source,
@@ -24,12 +24,16 @@ from weightcast.tensors.source import (
 )
 from weightcast.tensors.tied_tensors import is_embedding_name
 
+ContentT = TypeVar("ContentT")
+
 ADAPTER_PREFIX = "base_model.model."  # PEFT puts it before every name.
 # What torch.compile, activation checkpointing and FSDP add at any depth, and DDP at the start.
 WRAPPER_NAME = re.compile(
     r"\b_(?:orig_mod|checkpoint_wrapped_module|fsdp_wrapped_module)\.|^module\."
 )
 _UNMERGED_NAME = re.compile(r"^base_model\.model\.|\b_flat_param$")
+# `add_adapter` of transformers injects PEFT's layers without a prefix.
+_INJECTED_NAME = re.compile(rf"{_UNMERGED_NAME.pattern}|\.base_layer\.|\.lora_[AB]\.")
 # PEFT nests the factors of a module's several fused parameters under `base_layer`.
 _NAMED_ADAPTER_NAME = re.compile(
     r"\.base_layer\.(?!base_layer\.|lora_[AB]\.weight$)|\.lora_[AB]\.\w+\.weight$"
@@ -70,6 +74,15 @@ def check_model_layout(source: Source) -> None:
             raise InvalidWeightsError(
                 f"shard {stem}-{missing_number:05}-of-{shard_count:05}.{suffix} is missing"
             )
+        prefix, single_name = get_name_prefix(stem), f"{stem}.{suffix}"
+        if (
+            single_name.removeprefix(prefix) in ("model.safetensors", "pytorch_model.bin")
+            and prefix + CONFIGURATION_NAME in file_names
+            and file_names.isdisjoint({single_name, f"{single_name}.index.json"})
+        ):
+            raise InvalidWeightsError(
+                f"{single_name}.index.json is missing, without which loaders do not find the shards"
+            )
 
 
 def read_configuration(file: SourceFile) -> dict[str, Any]:
@@ -87,43 +100,67 @@ def _check_last_character(file: SourceFile) -> None:
 def _check_tied_output_head(source: Source) -> None:
     """A cast gives a tied head its own storage. Some loaders read it, and others the embedding."""
     if not all(file.is_local for file in source.files):
-        return
+        return  # DistributedPublisher compares them once the ranks have exchanged their shards.
+    contents = {
+        tensor.name: SegmentSlice(source.files[file_index], tensor.offset, tensor.length)
+        for file_index, tensor in locate_tied_tensors(source)
+    }
+    check_tied_contents(contents, are_segments_equal)
+
+
+def locate_tied_tensors(source: Source) -> list[tuple[int, TensorSpec]]:
+    """Return the output head and the embeddings of its type, each with the index of its file.
+
+    The result is empty unless both are stored.
+    """
     tensors = {
-        tensor.name: (
-            (tensor.dtype, tensor.shape),
-            SegmentSlice(file, tensor.offset, tensor.length),
-        )
-        for file in source.files
+        tensor.name: (file_index, tensor)
+        for file_index, file in enumerate(source.files)
         if file.header is not None and "/" not in file.name
         for tensor in file.header.tensors
         if ".layers." not in tensor.name
     }
     if _OUTPUT_HEAD_NAME not in tensors:
-        return
-    head_type, head = tensors[_OUTPUT_HEAD_NAME]
-    embeddings = {
-        name: content
-        for name, (tensor_type, content) in tensors.items()
-        if tensor_type == head_type and is_embedding_name(name)
-    }
-    if embeddings and not any(are_segments_equal(head, item) for item in embeddings.values()):
+        return []
+    _, head = tensors[_OUTPUT_HEAD_NAME]
+    embeddings = [
+        (file_index, tensor)
+        for file_index, tensor in tensors.values()
+        if (tensor.dtype, tensor.shape) == (head.dtype, head.shape)
+        and is_embedding_name(tensor.name)
+    ]
+    return [tensors[_OUTPUT_HEAD_NAME], *embeddings] if embeddings else []
+
+
+def check_tied_contents(
+    contents: Mapping[str, ContentT], are_equal: Callable[[ContentT, ContentT], bool]
+) -> None:
+    """Raise unless the head equals an embedding. `contents` covers `locate_tied_tensors`."""
+    names = [name for name in contents if name != _OUTPUT_HEAD_NAME]
+    if names and not any(are_equal(contents[_OUTPUT_HEAD_NAME], contents[n]) for n in names):
         raise InvalidWeightsError(
             f"{CONFIGURATION_NAME} has tie_word_embeddings=true, but {_OUTPUT_HEAD_NAME} differs "
-            f"from {format_names(embeddings)}: set it to false, or tie them in the learner"
+            f"from {format_names(names)}: set it to false, or tie them in the learner"
         )
 
 
 def _check_tensor_names(source: Source) -> None:
-    file_names = {file.name for file in source.files}
+    files = {file.name: file for file in source.files}
+    has_own_code = (
+        bool(source.headers)
+        and CONFIGURATION_NAME in files
+        and "auto_map" in read_configuration(files[CONFIGURATION_NAME])
+    )
     for file_name, header in source.headers.items():
-        if file_name.startswith(ADAPTER_STEM) and ADAPTER_CONFIGURATION_NAME in file_names:
+        if file_name.startswith(ADAPTER_STEM) and ADAPTER_CONFIGURATION_NAME in files:
             pattern = _NAMED_ADAPTER_NAME
             remedy = (
                 "publish peft.get_peft_model_state_dict(model), and pass "
                 "save_embedding_layers=False to it or to save_pretrained"
             )
-        elif "/" not in file_name and CONFIGURATION_NAME in file_names:
-            pattern = _UNMERGED_NAME
+        elif "/" not in file_name and CONFIGURATION_NAME in files:
+            # Such code may create PEFT's layers itself, as Phi-4-multimodal's does.
+            pattern = _UNMERGED_NAME if has_own_code else _INJECTED_NAME
             remedy = (
                 "publish the state_dict of the plain or merged model, or an adapter with its "
                 f"{ADAPTER_CONFIGURATION_NAME}"
