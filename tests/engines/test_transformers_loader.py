@@ -177,6 +177,17 @@ def test_missing_tensor_that_transformers_does_not_report_is_named(tmp_path, mon
         ModelLoader().load_model(tmp_path)
 
 
+@pytest.mark.parametrize("device", [None, CPU])
+def test_tensor_that_the_load_overwrites_in_place_is_named(tmp_path, monkeypatch, device):
+    def zero_first_element(network):
+        network.model.norm.weight.data[0] = 0
+
+    save_network(tmp_path)
+    monkeypatch.setattr(transformers.LlamaForCausalLM, "initialize_weights", zero_first_element)
+    with pytest.raises(InvalidWeightsError, match=f"1 changed by the load: {NORM}"):
+        ModelLoader(device).load_model(tmp_path)
+
+
 @pytest.mark.parametrize("file_name", ["value_head.safetensors", "critic/model.safetensors"])
 def test_tensor_in_another_file_is_named(tmp_path, file_name):
     save_network(tmp_path)

@@ -123,6 +123,7 @@ class ModelLoader:
                     return network
             del network
         network = self._run_exclusively(lambda: _load_network(checkpoint.directory, published))
+        _raise_for_names(network, {"changed by the load": _list_overwritten(checkpoint, published)})
         # Any other dtype was chosen for this version's values.
         self._template = create_template(network, published) if network.dtype == dtype else None
         return network
@@ -168,6 +169,12 @@ def _load_network(directory: Path, published: Tensors) -> Any:
             break
     _raise_for_names(network, differences)
     return network
+
+
+def _list_overwritten(checkpoint: Checkpoint, published: Tensors) -> list[str]:
+    """Parameters share the memory of `published`, so only a second mapping shows a write."""
+    stored = Checkpoint(checkpoint.directory).tensors
+    return [name for name, tensor in published.items() if not _is_equal(tensor, stored[name])]
 
 
 def _is_unaligned(tensor: torch.Tensor) -> bool:
