@@ -145,6 +145,27 @@ def test_stop_token_ids_end_the_output_although_the_end_token_is_ignored(model):
     assert [step.finish_reason for step in steps] == [None, "stop"]
 
 
+@pytest.mark.parametrize(
+    ("output_text", "parameters"),
+    [
+        ("a\u00f1Sb", {"stop_token_ids": [51], "stop": "\u00f1!"}),  # 51 is "S".
+        ("a\u00f1<eos>b", {"stop": "<eos>", "ignore_eos": True}),
+    ],
+)
+def test_token_that_ends_the_output_has_no_text(model, output_text, parameters):
+    token_ids = tuple(model.tokenizer.encode(output_text))
+    request = GenerationRequest([5], len(token_ids), parameters=parameters, token_ids=token_ids)
+    steps = list(transformers_decoder.generate_steps(model, request, [5]))
+    assert (len(steps), steps[-1].finish_reason) == (4, "stop")
+    assert "".join(step.text for step in steps) == "a\u00f1"
+
+
+async def test_stop_string_with_a_special_token_and_more_text_is_refused(executor):
+    sink = start_request(executor, GenerationRequest([5], 4, parameters={"stop": "a<eos>"}))
+    assert await sink.wait_for_outcome() == "invalid_request"
+    assert "stop='a<eos>' cannot match" in sink.message
+
+
 async def test_versions_run_side_by_side_and_share_no_state(
     host, executor, model_directories, recomputers
 ):

@@ -12,6 +12,7 @@ from safetensors.torch import load_file, save_file
 
 from tests.support.patching import DEVICES, perturb_tensor
 from tests.support.tiny_model import write_tiny_model
+from weightcast.audit import scoring
 from weightcast.audit.scoring import TokenScorer
 from weightcast.engines.interface import GenerationRequest
 from weightcast.engines.transformers.decoder import generate_steps
@@ -86,11 +87,39 @@ def check_logprobs(directory, network):
             },
         ),
         ("openai-gpt", {}),
+        ("gpt_neox", {}),  # It has is_decoder=false, and is causal.
+        ("bart", {"decoder_layers": 2, "decoder_attention_heads": 2, "decoder_ffn_dim": 32}),
         ("qwen3_moe", EXPERTS),
     ],
 )
 def test_architecture_matches_the_trainer(tmp_path, model_type, options):
     check_logprobs(tmp_path, save_network(tmp_path, model_type, **options))
+
+
+def test_positions_that_skip_padding_tokens_match_the_trainer(tmp_path, monkeypatch):
+    network = save_network(tmp_path, "roberta", is_decoder=True, pad_token_id=PROMPT_IDS[1])
+    check_logprobs(tmp_path, network)
+    monkeypatch.setattr(scoring, "STEP_TOKEN_COUNT", 20)
+    token_ids = [9] * 16 + PROMPT_IDS + [9] * 4  # The probe's tokens have no padding token.
+    with torch.no_grad():
+        expected = network(torch.tensor([token_ids])).logits[0, -1].log_softmax(-1)[7]
+    logprobs = TokenScorer(tmp_path).compute_logprobs(token_ids, [[7]] * len(token_ids))
+    assert logprobs[-1][7] == pytest.approx(float(expected), abs=1e-3)
+
+
+@pytest.mark.parametrize(
+    ("model_type", "options", "cause"),
+    [
+        ("bert", {}, "is_decoder=false"),
+        ("xlm", {"causal": True}, "this architecture"),
+        ("llama", {"is_causal": False}, "is_causal=false"),
+        ("gemma3_text", {"use_bidirectional_attention": True}, "use_bidirectional_attention"),
+    ],
+)
+def test_model_whose_logits_depend_on_later_tokens_is_refused(tmp_path, model_type, options, cause):
+    save_network(tmp_path, model_type, **options)
+    with pytest.raises(InvalidWeightsError, match=f"'{model_type}' cannot be decoded.*{cause}"):
+        ModelLoader().load_model(tmp_path)
 
 
 def test_fused_experts_and_tied_copies_are_served(tmp_path):
@@ -247,6 +276,17 @@ def test_generation_config_supplies_only_the_end_tokens(tmp_path):
     config = {"temperature": 0.1, "top_k": 1, "eos_token_id": [expected[5]]}
     (tmp_path / "generation_config.json").write_text(json.dumps(config))
     assert generate_token_ids() == expected[: expected.index(expected[5]) + 1]
+
+
+def test_top_level_end_tokens_apply_to_the_text_model(tmp_path):
+    save_network(tmp_path, "qwen3_5_text", layer_types=["full_attention"] * 2, eos_token_id=3)
+    text_config = json.loads((path := tmp_path / "config.json").read_text())
+    settings = {"model_type": "qwen3_5", "text_config": text_config, "eos_token_id": [3, 9]}
+    path.write_text(json.dumps(settings))
+    (tmp_path / "generation_config.json").unlink()
+    request = GenerationRequest(PROMPT_IDS, 3, token_ids=(8, 9, 8))
+    steps = generate_steps(ModelLoader().load_model(tmp_path), request, PROMPT_IDS)
+    assert [step.finish_reason for step in steps] == [None, "stop"]
 
 
 def test_longrope_output_that_crosses_the_original_length_has_the_models_logprobs(tmp_path):

@@ -10,6 +10,7 @@ from torch.nn.utils.parametrize import register_parametrization
 
 from weightcast.engines.interface import Adapter, GenerationRequest, TopLogprobs
 from weightcast.engines.transformers.adapter import apply_adapter, cache_last_adapter
+from weightcast.engines.transformers.config import has_padding_dependent_positions
 from weightcast.engines.transformers.loader import ModelLoader
 from weightcast.engines.transformers.text import tokenize_prompt
 from weightcast.errors import InvalidRequestError
@@ -94,7 +95,7 @@ class TokenScorer:
     @torch.inference_mode()
     def _should_use_cache(self, token_ids: Sequence[int]) -> bool:
         """A recurrent model may lack `past_key_values`, or continue from it for one token only."""
-        if len(token_ids) <= STEP_TOKEN_COUNT:
+        if len(token_ids) <= STEP_TOKEN_COUNT or has_padding_dependent_positions(self._network):
             return False
         input_ids = torch.tensor([token_ids[:_PROBE_TOKEN_COUNT]])
         first_ids, second_ids = input_ids.chunk(2, dim=1)

@@ -1,6 +1,7 @@
 """A request field is applied by vLLM's mock, or refused by name. SGLang has tests/real_sglang."""
 
 import math
+from pathlib import Path
 
 import pytest
 
@@ -209,3 +210,37 @@ async def test_samples_of_a_group_wait_for_the_first_prefill(server, executor):
     assert len(server.running_requests) <= 2
     server.step_gate.set()
     assert [await sink.wait_for_outcome() for sink in sinks] == ["length"] * 3
+
+
+@pytest.mark.parametrize("server_type", ["vllm", "sglang"])
+@pytest.mark.parametrize(
+    ("file_name", "content"),
+    [
+        ("tokenizer.json", '{"added_tokens": [{"id": 7, "content": "</a>", "special": true}]}'),
+        (
+            "tokenizer_config.json",
+            '{"model_max_length": Infinity, '
+            '"added_tokens_decoder": {"7": {"content": "</a>", "special": true}}}',
+        ),
+    ],
+    ids=["tokenizer", "configuration"],
+)
+async def test_stop_string_that_is_a_special_token_is_matched_by_its_id(
+    host, server, open_executor, file_name, content
+):
+    Path(server.checkpoint, file_name).write_text(content)
+    await install_version(host, 1, encode_files(create_weights(1)))
+    async with open_executor() as executor:
+        await wait_for_serving_version(executor, 1)
+        await complete_request(executor, [1], 2, stop=["</a>", "</b>"], stop_token_ids=[5])
+        assert server.sampling_parameters["stop_token_ids"] == [5, 7]
+        with pytest.raises(InvalidRequestError, match="special token '</a>'"):
+            start_request(executor, [1], 2, stop="</a>\n")
+        await complete_request(executor, [1], 2, stop="</a>\n", skip_special_tokens=False)
+        assert "stop_token_ids" not in server.sampling_parameters
+
+
+@pytest.mark.parametrize("server_type", ["sglang"])
+async def test_stop_tokens_that_ignore_eos_would_disable_are_refused(executor):
+    with pytest.raises(InvalidRequestError, match="stop_token_ids"):
+        start_request(executor, [1], 2, stop_token_ids=[5], ignore_eos=True)

@@ -45,6 +45,7 @@ from weightcast.engines.interface import (
     PromptDetails,
 )
 from weightcast.engines.logprobs import check_prompt_logprob_count
+from weightcast.engines.stop_tokens import SpecialTokens
 from weightcast.engines.tool_calls import check_tool_call_format, has_callable_tools
 from weightcast.errors import ErrorCode, GenerationError, InvalidWeightsError
 from weightcast.system.runtime import wait_for_event
@@ -84,6 +85,7 @@ class ExternalModel(Model):
         self.pin = pin
         self.base_directory = pin.directory  # It has config.json. An adapter's is elsewhere.
         self._layer_count = 0
+        self._special_tokens: SpecialTokens = {}
         self.name = create_load_name(pin.version)
         self.model_name: str | None = self.name  # The `model` field of its requests.
         self._tasks: set[asyncio.Task[None]] = set()
@@ -121,6 +123,7 @@ class ExternalModel(Model):
     async def load(self) -> None:
         await self.load_version()
         self._layer_count = read_model_size(self.base_directory, ["num_hidden_layers"])
+        self._special_tokens = await self.api.read_special_tokens(self.base_directory)
         await self._check_logprobs()
 
     def start(self, request: GenerationRequest, sink: GenerationSink) -> Callable[[], None]:
@@ -133,7 +136,7 @@ class ExternalModel(Model):
             raise adapter.create_load_error(
                 "the external engine needs vLLM or SGLang on one host, without --server-adapters"
             )
-        parsed = parse_request(request, self.api)
+        parsed = parse_request(request, self.api, self._special_tokens)
         check_token_id_fields(parsed.parameters, self.vocabulary_size)
         check_token_ids("resume", request.token_ids, self.vocabulary_size)
         if not self._tasks:
@@ -147,7 +150,7 @@ class ExternalModel(Model):
         return cancel_request
 
     def can_resume(self, request: GenerationRequest) -> bool:
-        return not parse_request(request, self.api).stateful_fields
+        return not parse_request(request, self.api, self._special_tokens).stateful_fields
 
     async def wait_for_failure(self) -> None:
         try:

@@ -1,5 +1,6 @@
 """The routes that the engine needs from a server, with the defaults that vLLM and SGLang share."""
 
+import asyncio
 import contextlib
 from abc import ABC, abstractmethod
 from collections.abc import AsyncGenerator, Awaitable, Callable, Sequence
@@ -14,7 +15,9 @@ from weightcast.engines.external.client import ServerClient, ServerError
 from weightcast.engines.external.nested_fields import AppliedKeys
 from weightcast.engines.external.ranks.weights import RankWeightControl
 from weightcast.engines.interface import PromptDetails, TopLogprobs
+from weightcast.engines.stop_tokens import SpecialTokens, read_special_tokens
 from weightcast.errors import ConfigurationError
+from weightcast.tensors.base_model import find_model_directory
 
 # Servers fill an omitted field from the checkpoint or their own defaults, which mostly truncate
 # the distribution. That would bias a policy gradient.
@@ -148,6 +151,10 @@ class ServerApi:
     async def detokenize_prompt(self, prompt_ids: list[int]) -> str:
         reply = await self.client.post("/detokenize", {"tokens": prompt_ids}, _DetokenizeReply)
         return reply.prompt or reply.text or reply.content
+
+    async def read_special_tokens(self, directory: Path) -> SpecialTokens:
+        """Return the tokens that an output's text omits. `directory` has the model's files."""
+        return await asyncio.to_thread(read_special_tokens, directory)
 
     async def mark_partial_endings(self, deltas: list[Delta]) -> None:
         """A busy server merges tokens into one event, whose text omits an incomplete character."""
@@ -299,6 +306,13 @@ class ReloadableServerApi(ServerApi, ABC):
 
     @abstractmethod
     async def clear_prefix_cache(self) -> None: ...
+
+    async def read_special_tokens(self, directory: Path) -> SpecialTokens:
+        """A version without a tokenizer has that of the server's checkpoint."""
+        if not any(directory.glob("tokenizer*.json")):
+            checkpoint = await self.read_initial_checkpoint()
+            directory = await asyncio.to_thread(find_model_directory, checkpoint) or directory
+        return await super().read_special_tokens(directory)
 
     async def load_adapter(self, name: str, directory: Path) -> None:
         body = {"lora_name": name, "lora_path": str(directory)}

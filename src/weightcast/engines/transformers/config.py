@@ -16,6 +16,38 @@ _QUANTIZATION_SETTINGS = ("quantization_config", "compression_config", "quantiza
 _WINDOW_SETTINGS = ("sliding_window", "attention_chunk_size")
 _LOCAL_LAYER_TYPES = frozenset({"sliding_attention", "chunked_attention"})
 
+# A forward pass of these gives a position other logits once later tokens follow it.
+_NONCAUSAL_MODEL_TYPES = frozenset({"prophetnet", "xlm", "xlnet"})
+
+
+def refuse_noncausal_model(config: Any) -> None:
+    """Raise InvalidWeightsError if no decoding has the logprobs of a pass over the whole output."""
+    from transformers import MODEL_FOR_MASKED_LM_MAPPING
+
+    is_encoder_type = (
+        type(config) in MODEL_FOR_MASKED_LM_MAPPING or config.model_type == "bert-generation"
+    )
+    if config.model_type in _NONCAUSAL_MODEL_TYPES:
+        cause = "this architecture"
+    elif is_encoder_type and not getattr(config, "is_decoder", True):
+        cause = "is_decoder=false"
+    elif not getattr(config, "is_causal", True):
+        cause = "is_causal=false"
+    elif getattr(config, "use_bidirectional_attention", None) in (True, "all"):
+        cause = "use_bidirectional_attention"
+    else:
+        return
+    raise InvalidWeightsError(
+        f"model_type={config.model_type!r} cannot be decoded: with {cause}, the logits of a "
+        "position depend on later tokens"
+    )
+
+
+def has_padding_dependent_positions(network: Any) -> bool:
+    """RoBERTa's positions skip padding tokens, which a pass that continues a cache does not see."""
+    name = "create_position_ids_from_input_ids"
+    return any(hasattr(module_type, name) for module_type in {*map(type, network.modules())})
+
 
 def refuse_quantized_model(directory: Path) -> None:
     """Raise InvalidWeightsError if the directory declares any quantization method."""

@@ -18,8 +18,15 @@ import torch
 from weightcast.engines.fields import parse_options
 from weightcast.engines.interface import GenerationRequest, PromptDetails, TopLogprobs
 from weightcast.engines.logprobs import check_prompt_logprob_count, parse_logprob_options
+from weightcast.engines.stop_tokens import list_stop_token_ids
+from weightcast.engines.transformers.config import has_padding_dependent_positions
 from weightcast.engines.transformers.loader import LoadedModel
-from weightcast.engines.transformers.text import Detokenizer, PromptOptions, tokenize_prompt
+from weightcast.engines.transformers.text import (
+    Detokenizer,
+    PromptOptions,
+    get_special_tokens,
+    tokenize_prompt,
+)
 from weightcast.errors import InvalidRequestError, InvalidWeightsError
 
 _MAX_STOP_COUNT = 16
@@ -89,6 +96,8 @@ class _SequenceState:
         self._network, self._device = network, network.device
         arguments = inspect.signature(network.forward).parameters
         self._cache_name = next((name for name in _CACHE_NAMES if name in arguments), None)
+        if has_padding_dependent_positions(network):
+            self._cache_name = None
         # Bamba would restart at position 0 in each pass. Learned positions may have an offset.
         is_rotary = getattr(network.config, "rope_parameters", None) is not None
         self._needs_positions = is_rotary and "position_ids" in arguments
@@ -206,6 +215,8 @@ def generate_steps(
     eos_ids = model.network.generation_config.eos_token_id
     end_ids = {model.tokenizer.eos_token_id, *(eos_ids if isinstance(eos_ids, list) else [eos_ids])}
     end_ids = {*options.stop_token_ids, *(() if options.ignore_eos else end_ids)}
+    if stop_texts:
+        end_ids.update(list_stop_token_ids(stop_texts, get_special_tokens(model.tokenizer)))
     random_key = hashlib.sha256(f"{request.seed} {prompt_ids}".encode()).digest()
     has_logprobs, top_count, _ = parse_logprob_options(request.parameters)
     with torch.inference_mode():
@@ -226,7 +237,7 @@ def generate_steps(
             )
         is_end = token_id in end_ids
         is_last = is_end or position + 1 == request.max_tokens
-        text, has_stopped = detokenizer.add_token(token_id, is_last)
+        text, has_stopped = detokenizer.add_token(None if is_end else token_id, is_last)
         finish_reason = "stop" if is_end or has_stopped else "length" if is_last else None
         yield Step(token_id, text, logprob, finish_reason, top_logprobs)
         if finish_reason:

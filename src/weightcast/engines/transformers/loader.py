@@ -20,6 +20,7 @@ from transformers.core_model_loading import revert_weight_conversion
 from weightcast.engines.checkpoint_settings import Settings, read_settings
 from weightcast.engines.transformers.config import (
     list_unused_attention_settings,
+    refuse_noncausal_model,
     refuse_quantized_model,
 )
 from weightcast.engines.transformers.template import (
@@ -30,6 +31,7 @@ from weightcast.engines.transformers.template import (
 )
 from weightcast.errors import InsufficientSpaceError, InvalidWeightsError
 from weightcast.format.model_files import decode_configuration, format_names, is_legacy_buffer
+from weightcast.format.model_settings import list_eos_token_ids
 from weightcast.format.safetensors import SAFETENSORS_SUFFIX
 from weightcast.patcher.checkpoint import Checkpoint
 from weightcast.patcher.tensor_copy import TensorCopy
@@ -222,9 +224,12 @@ def _create_network(directory: Path, published: Tensors, dtype: torch.dtype) -> 
         output_loading_info=True,
         **_LOCAL_OPTIONS,
     )
-    if (path := directory / "generation_config.json").exists():
-        # Its sampling defaults must not apply: a request means the same on every version.
-        end_ids = decode_configuration(path.read_bytes(), path.name).get("eos_token_id")
+    refuse_noncausal_model(network.config.get_text_config())
+    # The file's sampling defaults must not apply: a request means the same on every version.
+    if not (has_own_file := (path := directory / "generation_config.json").exists()):
+        path = directory / "config.json"
+    end_ids = list_eos_token_ids(decode_configuration(path.read_bytes(), path.name))
+    if end_ids or has_own_file:
         network.generation_config.eos_token_id = end_ids
     return network, report
 

@@ -13,6 +13,7 @@ import msgspec
 from weightcast.engines.chat import check_tools_rendered, decode_tool_arguments, normalize_messages
 from weightcast.engines.fields import parse_options, refuse_fields
 from weightcast.engines.interface import GenerationRequest
+from weightcast.engines.stop_tokens import SpecialTokens
 from weightcast.engines.tool_calls import check_tool_call_format, has_callable_tools
 from weightcast.errors import InvalidRequestError
 
@@ -51,6 +52,11 @@ def tokenize_prompt(tokenizer: Any, request: GenerationRequest) -> list[int]:
     if options.add_special_tokens is not None:
         adds_special_tokens = options.add_special_tokens
     return list(tokenizer.encode(prompt, add_special_tokens=adds_special_tokens))
+
+
+def get_special_tokens(tokenizer: Any) -> SpecialTokens:
+    tokens = tokenizer.added_tokens_decoder.items()
+    return {token.content: token_id for token_id, token in tokens if token.special}
 
 
 def check_tool_support(tokenizer: Any, request: GenerationRequest) -> None:
@@ -117,13 +123,18 @@ class Detokenizer:
         self._is_in_byte_run = False
         self._held_text = ""
 
-    def add_token(self, token_id: int, is_last: bool) -> tuple[str, bool]:
-        """Return the text that is now final, and whether a stop string has ended the output."""
-        self._pending_ids.append(token_id)
+    def add_token(self, token_id: int | None, is_last: bool) -> tuple[str, bool]:
+        """Return the text that is now final, and whether a stop string has ended the output.
+
+        None is a token that ends the output. It has no text.
+        """
+        self._pending_ids += [] if token_id is None else [token_id]
         full_text = self._decode(self._context_ids + self._pending_ids)
         text = self._held_text + full_text[len(self._decode(self._context_ids)) :]
         if stop_indexes := [text.index(stop) for stop in self._stop_texts if stop in text]:
             return text[: min(stop_indexes)], True
+        if token_id is None:
+            return text, False
         # Byte-fallback tokens are decoded as a run, and one invalid byte replaces the whole run.
         self._is_in_byte_run = self._is_byte_token(token_id) or (
             self._is_in_byte_run and not self._decode([token_id])

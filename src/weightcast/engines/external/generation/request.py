@@ -22,6 +22,7 @@ from weightcast.engines.fields import (
 )
 from weightcast.engines.interface import GenerationRequest
 from weightcast.engines.logprobs import parse_logprob_options
+from weightcast.engines.stop_tokens import SpecialTokens, list_stop_token_ids
 from weightcast.errors import InvalidRequestError
 
 _MAX_STOP_COUNT = 16
@@ -120,7 +121,9 @@ def _parse_expert_start(options: _CheckedOptions) -> int | None:
     return max(starts, default=0) if options.return_routed_experts else None
 
 
-def parse_request(request: GenerationRequest, api: ServerApi) -> ParsedRequest:
+def parse_request(
+    request: GenerationRequest, api: ServerApi, special_tokens: SpecialTokens
+) -> ParsedRequest:
     applied_fields = {*_Options.__struct_fields__, *CHAT_TEMPLATE_FIELDS, *api.passed_fields}
     fields, required_calls = select_active_fields(request.parameters), None
     if isinstance(api, ReloadableServerApi):
@@ -130,6 +133,11 @@ def parse_request(request: GenerationRequest, api: ServerApi) -> ParsedRequest:
     check_fields(request.parameters, applied_fields, api.server_name)
     options = parse_options(fields, _CheckedOptions)
     parameters = {name: value for name, value in fields.items() if name in api.passed_fields}
+    stop_texts = [options.stop] if isinstance(options.stop, str) else options.stop
+    if parameters.get("skip_special_tokens", True) and (
+        token_ids := list_stop_token_ids(stop_texts, special_tokens)
+    ):
+        parameters["stop_token_ids"] = options.stop_token_ids + token_ids
     parameters = api.adapt_parameters(parameters)
     for name, value in parameters.items():
         refuse_fields(list(find_unapplied_keys(name, value, api.nested_keys)), api.server_name)
@@ -146,7 +154,6 @@ def parse_request(request: GenerationRequest, api: ServerApi) -> ParsedRequest:
         refuse_fields(["ignore_eos"], f"with a grammar, {api.server_name}")
     if options.min_tokens:
         parameters["min_tokens"] = max(0, options.min_tokens - len(request.token_ids))
-    stop_texts = [options.stop] if isinstance(options.stop, str) else options.stop
     stateful_fields = sorted(api.stateful_fields.intersection(parameters)) + names
     if stop_texts:
         parameters |= api.create_stop_fields(stop_texts, parameters)

@@ -135,6 +135,11 @@ class SglangApi(ReloadableServerApi):
 
     def adapt_parameters(self, parameters: dict[str, Any]) -> dict[str, Any]:
         _check_stop_patterns(parameters.get("stop_regex", []))
+        if parameters.keys() >= {"ignore_eos", "stop_token_ids"}:
+            raise InvalidRequestError(
+                "with ignore_eos, SGLang applies neither 'stop_token_ids' nor a special token "
+                "in 'stop'"
+            )
         match parameters.get("response_format"):
             case {"type": "json_schema", "schema": dict(schema), **other_keys} if (
                 not other_keys.get("json_schema")
