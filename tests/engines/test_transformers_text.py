@@ -137,3 +137,11 @@ def test_unknown_tool_call_format_needs_tool_choice_none(tokenizer):
     check_tool_support(tokenizer, create_tool_request(tool_choice="none"))
     with pytest.raises(InvalidRequestError, match="unknown format"):
         check_tool_support(tokenizer, create_tool_request())
+
+
+def test_messages_and_tools_do_not_select_the_format_of_calls(tokenizer, monkeypatch):
+    monkeypatch.setattr(tokenizer, "chat_template", "{{ tools }}{{ messages[0].content }}")
+    quote = "<tool_call>"
+    for fields in ({"messages": [USER | {"content": quote}]}, {"tools": [{"name": quote}]}):
+        with pytest.raises(InvalidRequestError, match="unknown format"):
+            check_tool_support(tokenizer, create_tool_request(**fields))

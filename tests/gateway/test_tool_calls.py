@@ -10,7 +10,11 @@ from hypothesis import strategies as st
 import weightcast
 from weightcast.api.tool_call_buffer import ToolCallBuffer
 from weightcast.api.trajectory import TokenBatch
-from weightcast.engines.tool_calls import extract_tool_calls
+from weightcast.engines.tool_calls import (
+    ToolCallFormat,
+    detect_tool_call_format,
+    extract_tool_calls,
+)
 
 SCHEMA = {"properties": {"query": {"type": "string"}, "limit": {"type": "integer"}}}
 TOOLS = [{"type": "function", "function": {"name": "search", "parameters": SCHEMA}}]
@@ -103,7 +107,7 @@ def write_tool_calling_model(directory):
     backend = tokenizers.Tokenizer(tokenizers.models.WordLevel(vocabulary, unk_token="<unk>"))
     backend.pre_tokenizer = tokenizers.pre_tokenizers.Whitespace()
     backend.decoder = tokenizers.decoders.Fuse()
-    template = "{% if tools %}Use <tool_call>{% endif %}{{ messages[0].content }}"
+    template = "{% if tools %}Use <tool_call>{{ body }}{% endif %}{{ messages[0].content }}"
     transformers.PreTrainedTokenizerFast(
         tokenizer_object=backend, eos_token="<eos>", chat_template=template
     ).save_pretrained(directory)
@@ -138,7 +142,11 @@ def test_stock_client_gets_tool_calls_that_the_audit_verifies(start_cluster, tmp
             streamed = helper.get_final_completion()
         next_turn = body | {"messages": [*body["messages"], streamed.choices[0].message]}
         unparsed = client.chat.completions.create(**next_turn, tool_choice="none")
-    assert unparsed.choices[0].message.content == f"Wait.<tool_call>{JSON_BODY}</tool_call>"
+        other_fields = {"chat_template_kwargs": {"body": "<function=NAME>"}}
+        other_format = client.chat.completions.create(**body, extra_body=other_fields)
+    for choice in (unparsed.choices[0], *other_format.choices):
+        assert choice.message.content == f"Wait.<tool_call>{JSON_BODY}</tool_call>"
+        assert (choice.message.tool_calls, choice.finish_reason) == (None, "stop")
     for choice in completion.choices + streamed.choices:
         (call,) = choice.message.tool_calls
         assert (call.function.name, call.function.arguments) == ("search", ARGUMENTS)
@@ -154,9 +162,10 @@ def test_stock_client_gets_tool_calls_that_the_audit_verifies(start_cluster, tmp
         json.dumps({"request": body | extra_body, "response": response})
         for response in (completion.model_dump(), events, *forgeries)
     ]
+    lines.append(json.dumps({"request": body | other_fields, "response": other_format.to_dict()}))
     (path := tmp_path / "records.jsonl").write_text("\n".join(lines))
     report = json.loads(cluster.run_command("audit", path, "--json").stdout)
-    assert (report["verified_count"], report["mismatched_count"]) == (6, 8), report
+    assert (report["verified_count"], report["mismatched_count"]) == (8, 8), report
 
 
 @pytest.mark.parametrize(
@@ -173,6 +182,7 @@ def test_stock_client_gets_tool_calls_that_the_audit_verifies(start_cluster, tmp
         ({"anyOf": [{"type": "string", "enum": ["latest"]}, {"type": "number"}]}, 3.1),
         ({"anyOf": [{"type": "string", "const": "latest"}, {"type": "number"}]}, 3.1),
         ({"$ref": "#/$defs/Cycle"}, 3.1),
+        ({"type": "string", "enum": ["latest"]}, "3.10"),
     ],
 )
 def test_string_type_is_found_behind_references_and_enumerations(schema, expected):
@@ -205,3 +215,72 @@ def test_argument_types_are_found_behind_a_top_level_reference(root):
     tools = [{"name": "run", "parameters": parameters}]
     _, (call,) = extract_tool_calls(text, tools, is_whole=True)
     assert json.loads(call.arguments) == {"a": 3, "b": "3", "c": {}}
+
+
+CALLS_BY_INSTRUCTION = {
+    "<tool_call>{}</tool_call>": JSON_CALL,
+    "<tool_call>\n<function=f>": "<tool_call><function=search></function></tool_call>",
+    "<tool_call>f\n<arg_key>a</arg_key>": "<tool_call>search</tool_call>",
+    '{"name": function name, "parameters": dictionary': JSON_BODY,
+}
+
+
+@pytest.mark.parametrize("instruction", CALLS_BY_INSTRUCTION)
+def test_only_the_format_of_the_template_is_parsed(instruction):
+    call_format = detect_tool_call_format(instruction)
+    for text in CALLS_BY_INSTRUCTION.values():
+        content, calls = extract_tool_calls(text, TOOLS, is_whole=True, call_format=call_format)
+        is_expected = text == CALLS_BY_INSTRUCTION[instruction]
+        assert (content, len(calls)) == (("", 1) if is_expected else (text, 0))
+
+
+@pytest.mark.parametrize("value", ["</tool_call>", "<tool_call>", f'\\"{JSON_CALL}</think>'])
+@pytest.mark.parametrize(
+    ("call_format", "pattern"),
+    [
+        (ToolCallFormat.TAGGED_JSON, "<tool_call>\n{}\n</tool_call>"),
+        (ToolCallFormat.UNTAGGED_JSON, "{}"),
+    ],
+)
+def test_json_string_may_contain_tags(call_format, pattern, value):
+    text = pattern.format(json.dumps({"name": "search", "arguments": {"query": value}}))
+    content, (call,) = extract_tool_calls(text, TOOLS, is_whole=True, call_format=call_format)
+    assert (content, json.loads(call.arguments)) == ("", {"query": value})
+
+
+@pytest.mark.parametrize(
+    ("start", "end"),
+    [
+        ("<tool_call><function=search><parameter=query>", "</parameter></function></tool_call>"),
+        ("<tool_call>search<arg_key>query</arg_key><arg_value>", "</arg_value></tool_call>"),
+    ],
+)
+def test_argument_that_quotes_the_end_of_its_call_is_not_truncated(start, end):
+    for ending in (end, end.removesuffix("</tool_call>")):
+        text = f"{start}first{end}last{ending}"
+        assert extract_tool_calls(text, TOOLS, is_whole=True) == (text, [])
+
+
+@pytest.mark.parametrize(
+    ("schema", "value", "expected"),
+    [
+        ({"type": "array"}, "['a', None]", '{"a":["a",null]}'),
+        ({"type": "object"}, "{'b': False}", '{"a":{"b":false}}'),
+        ({"type": "boolean"}, "True", '{"a":true}'),
+        ({"type": "integer"}, "7.0", '{"a":7.0}'),
+        ({"type": "integer", "nullable": True}, "None", '{"a":null}'),
+        ({"type": "int"}, "7", '{"a":7}'),
+        ({"type": "integer"}, "seven", None),
+        ({"type": "integer"}, "true", None),
+        ({"type": "number"}, "1e999", None),
+        ({"type": "array"}, "[{1, 2}]", None),
+        ({"type": "array"}, "[1j]", None),
+        ({"type": "array"}, "[open('a')]", None),
+        ({"type": "object"}, "{1: 2}", None),
+    ],
+)
+def test_argument_has_a_type_of_its_schema_or_stays_content(schema, value, expected):
+    text = f"<tool_call><function=run><parameter=a>{value}</parameter></function></tool_call>"
+    tools = [{"name": "run", "parameters": {"properties": {"a": schema}}}]
+    message = extract_tool_calls(text, tools, is_whole=True)
+    assert message == (("", [("run", expected)]) if expected else (text, []))

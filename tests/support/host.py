@@ -111,10 +111,14 @@ class RecordingSink:
         self.end_seconds = 0.0
         self.top_logprobs = []
         self.prompt_details = None
+        self.tool_call_format = ""
 
     def set_prompt_details(self, details) -> None:
         assert not self.token_ids, "prompt details after a token"
         self.prompt_details = details
+
+    def set_tool_call_format(self, call_format: str) -> None:
+        self.tool_call_format = call_format
 
     def add_tokens(
         self, token_ids: Sequence[int], text: str, logprobs: Sequence[float] | None, top_logprobs=()

@@ -40,7 +40,12 @@ class ToolCallBuffer:
         )
         if batch.finish_reason != "stop":
             return batch
-        text, calls = extract_tool_calls(batch.text, self._tools, is_whole=not first_token_index)
+        text, calls = extract_tool_calls(
+            batch.text,
+            self._tools,
+            is_whole=not first_token_index,
+            call_format=batch.tool_call_format,
+        )
         reason = "tool_calls" if calls else "stop"
         return msgspec.structs.replace(batch, text=text, tool_calls=calls, finish_reason=reason)
 

@@ -79,6 +79,7 @@ class TokenBatch(msgspec.Struct, frozen=True):
     top_logprobs: Sequence[TopLogprobs] = ()
     tool_calls: Sequence[ToolCall] = ()
     routed_experts: bytes = b""  # Only in the last batch.
+    tool_call_format: str = ""  # Likewise.
 
 
 class _UnreadTokens(msgspec.Struct, gc=False):
@@ -149,6 +150,7 @@ class Trajectory:
         self._rendered_prompt: _RenderedPrompt | None = None
         self._finish_reason: str | None = None
         self._routed_experts = b""
+        self._tool_call_format = ""
         self._error: GenerationError | None = None
         self._read_index = len(self.token_ids)
         self._unread: deque[_UnreadTokens] = deque()
@@ -243,6 +245,9 @@ class Trajectory:
         if self.request.needs_prompt_details:
             self.prompt_details = details
             self.add_output_bytes(estimate_prompt_bytes(details))
+
+    def set_tool_call_format(self, call_format: str) -> None:
+        self._tool_call_format = call_format
 
     def _bind_rendered_prompt(self, prompt: _RenderedPrompt) -> None:
         pin = self.get_pin()
@@ -356,4 +361,5 @@ class Trajectory:
             worker_id,
             top_logprobs,
             routed_experts=routed_experts,
+            tool_call_format=self._tool_call_format,
         )

@@ -1,5 +1,6 @@
 """Compares the claim of a record with the recomputed output."""
 
+import functools
 from collections.abc import Sequence
 
 from weightcast.api.responses import format_fingerprint
@@ -46,16 +47,19 @@ def _compare_message(claim: Claim, output: Output) -> str | None:
     start, parameters = claim.first_token_index, claim.request.parameters
     text = "".join(output.token_texts[start : start + len(claim.token_ids)])
     finish_reason = output.finish_reason
+    extract_calls = functools.partial(
+        extract_tool_calls, is_whole=not start, call_format=output.tool_call_format
+    )
     if claim.tool_calls:
         if finish_reason != "stop" or not has_callable_tools(parameters):
             return "the response has tool_calls that the engine does not produce"
-        text, calls = extract_tool_calls(text, parameters["tools"], is_whole=not start)
+        text, calls = extract_calls(text, parameters["tools"])
         if claim.tool_calls != calls:
             return "the tool_calls do not match the token IDs"
         finish_reason = "tool_calls"
     # With its text a record is complete, as from a release that did not parse that format.
     elif claim.text is None and claim.finish_reason == "stop" and has_callable_tools(parameters):
-        _, calls = extract_tool_calls(text, parameters["tools"], is_whole=not start)
+        _, calls = extract_calls(text, parameters["tools"])
         if calls:
             return "the response has neither the tool_calls of its token IDs nor their text"
     if claim.finish_reason not in (None, finish_reason):

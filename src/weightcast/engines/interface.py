@@ -73,6 +73,9 @@ class GenerationSink(Protocol):
     def set_prompt_details(self, details: PromptDetails) -> None:
         """Precedes the tokens, if the request has `needs_prompt_details`."""
 
+    def set_tool_call_format(self, call_format: str) -> None:
+        """Precedes `finish`. Calls are then parsed only in this `ToolCallFormat`."""
+
     def add_tokens(
         self,
         token_ids: Sequence[int],
@@ -97,6 +100,7 @@ class Output(NamedTuple):
     top_logprobs: list[TopLogprobs]
     prompt_details: PromptDetails
     inexactness: str = ""  # Why a correct output of the recorded engine may differ from this one.
+    tool_call_format: str = ""
 
 
 class Recomputer(Protocol):

@@ -1,8 +1,10 @@
 """Extracts tool calls from generated text. It needs no tokenizer, so an audit can repeat it."""
 
+import ast
 import contextlib
 import re
 from collections.abc import Iterator, Mapping
+from enum import StrEnum
 from typing import Any, Literal, NamedTuple
 from urllib.parse import unquote
 
@@ -13,16 +15,44 @@ from weightcast.errors import InvalidRequestError
 OPENING_TAG = "<tool_call>"
 _CLOSING_TAG = "</tool_call>"
 REASONING_END = "</think>"
-# How a chat template tells the model to call a tool: in tags, or as the bare JSON of Llama 3.
-_FORMAT_INSTRUCTIONS = (OPENING_TAG, '{"name": function name, "parameters": dictionary')
+_STRAY_CLOSING_TAG = re.compile("</(?:tool_call|function|parameter|arg_value)>")
+# The strings of a JSON object may contain tags. The other formats have no quoting.
+_CALL_BODY = r'\s*+\{(?:"(?:[^"\\]|\\.)*+"|[^"<\\])*+|(?:(?!</?tool_call>).)*+'
+_CALL = re.compile(rf"{OPENING_TAG}({_CALL_BODY})({_CLOSING_TAG}|\Z)", re.DOTALL)
 _CALL_OR_REASONING_END = re.compile(
-    f"{OPENING_TAG}(?:(?!</?tool_call>).)*+{_CLOSING_TAG}|{REASONING_END}", re.DOTALL
+    f"{OPENING_TAG}(?:{_CALL_BODY}){_CLOSING_TAG}|{REASONING_END}", re.DOTALL
 )
 _FUNCTION_ELEMENT = re.compile(r"<function=([^>\s]+)>(.*)</function>", re.DOTALL)
 _PARAMETER_START = re.compile(r"\s*<parameter=([^>\s]+)>\n?(.*?)\n?", re.DOTALL)
 _NAME_AND_PAIRS = re.compile(r"([\w.-]+)\s*(<arg_key>.*)?", re.DOTALL)
 _PAIR_START = re.compile(r"\s*<arg_key>([^<]*)</arg_key>\s*<arg_value>(.*)", re.DOTALL)
 _PYTHON_CONSTANTS = {"True": True, "False": False, "None": None}  # As a template prints them.
+_JSON_TYPES: dict[str, tuple[type, ...]] = {
+    "array": (list,),
+    "boolean": (bool,),
+    "integer": (int,),
+    "null": (type(None),),
+    "number": (int, float),
+    "object": (dict,),
+    "string": (str,),
+}
+
+
+class ToolCallFormat(StrEnum):
+    UNKNOWN = ""  # The engine has no chat template, or names no format. Each one is parsed.
+    FUNCTION_ELEMENT = "function_element"  # Qwen3-Coder.
+    KEY_VALUE_PAIRS = "key_value_pairs"  # GLM.
+    TAGGED_JSON = "tagged_json"  # Hermes.
+    UNTAGGED_JSON = "untagged_json"  # Llama 3.
+
+
+# How a chat template tells the model to call a tool. The first that matches applies.
+_FORMAT_INSTRUCTIONS = {
+    ToolCallFormat.FUNCTION_ELEMENT: re.compile(rf"{OPENING_TAG}\s*<function="),
+    ToolCallFormat.KEY_VALUE_PAIRS: re.compile(f"(?s){OPENING_TAG}.*<arg_key>"),
+    ToolCallFormat.TAGGED_JSON: re.compile(OPENING_TAG),
+    ToolCallFormat.UNTAGGED_JSON: re.compile('{"name": function name, "parameters": dictionary'),
+}
 
 
 class ToolCall(NamedTuple):
@@ -47,35 +77,61 @@ def has_callable_tools(parameters: Mapping[str, Any]) -> bool:
     return bool(parameters.get("tools")) and parameters.get("tool_choice") != "none"
 
 
-def check_tool_call_format(prompt: str) -> None:
-    """Raise unless the rendered `prompt` asks for calls in a format that this module parses."""
-    if not any(instruction in prompt for instruction in _FORMAT_INSTRUCTIONS):
-        raise InvalidRequestError(
-            "this tool_choice is not supported: the chat template asks for tool calls in an "
-            "unknown format. With tool_choice='none', they are returned as text"
-        )
+def create_neutral_chat(chat: Mapping[str, Any]) -> dict[str, Any]:
+    """Replace the messages and the tools of `chat`, which may quote the tags of any format."""
+    schema = {"type": "object", "properties": {"a": {"type": "string", "description": "?"}}}
+    function = {"name": "f", "description": "?", "parameters": schema | {"required": ["a"]}}
+    return {
+        **chat,
+        "messages": [{"role": "user", "content": "?"}],
+        "tools": [{"type": "function", "function": function}],
+        "continue_final_message": False,
+    }
 
 
-def extract_tool_calls(text: str, tools: Any, *, is_whole: bool) -> tuple[str, list[ToolCall]]:
+def detect_tool_call_format(instructions: str) -> ToolCallFormat:
+    """Return the format that a rendered `create_neutral_chat` asks for, or raise."""
+    for call_format, pattern in _FORMAT_INSTRUCTIONS.items():
+        if pattern.search(instructions):
+            return call_format
+    raise InvalidRequestError(
+        "this tool_choice is not supported: the chat template asks for tool calls in an "
+        "unknown format. With tool_choice='none', they are returned as text"
+    )
+
+
+def extract_tool_calls(
+    text: str, tools: Any, *, is_whole: bool, call_format: str = ToolCallFormat.UNKNOWN
+) -> tuple[str, list[ToolCall]]:
     """Return the content and the calls of a finished output, or of its last part.
 
-    If any call is malformed, all of `text` is content. Calls within reasoning are content too.
+    If any call is malformed or in another format, all of `text` is content. Calls within reasoning
+    are content too.
     """
-    end = _find_reasoning_end(text)
-    reasoning, (content, *blocks) = text[:end], text[end:].split(OPENING_TAG)
-    try:
+    with contextlib.suppress(ValueError, RecursionError):
         functions = index_functions(tools)
-        if is_whole and not blocks and not reasoning:
-            call = _parse_json_call(text)
-            return ("", [call]) if call.name in functions else (text, [])
-        calls = []
-        for block in blocks:
-            body, closing_tag, following_text = block.partition(_CLOSING_TAG)
-            calls.append(_parse_call(body.strip(), functions, is_closed=bool(closing_tag)))
-            content += following_text if following_text.strip() else ""
-    except (ValueError, RecursionError):
-        return text, []
-    return reasoning + content, calls
+        if is_whole and call_format in (ToolCallFormat.UNTAGGED_JSON, ToolCallFormat.UNKNOWN):
+            with contextlib.suppress(ValueError):
+                call = _parse_json_call(text)
+                return ("", [call]) if call.name in functions else (text, [])
+        return _extract_tagged_calls(text, functions, call_format)
+    return text, []
+
+
+def _extract_tagged_calls(
+    text: str, functions: Mapping[str, ToolFunction], call_format: str
+) -> tuple[str, list[ToolCall]]:
+    end = _find_reasoning_end(text)
+    content, *parts = _CALL.split(text[end:])
+    if OPENING_TAG in content:
+        raise ValueError("a call has no closing tag")
+    calls = []
+    for body, closing_tag, following_text in zip(parts[::3], parts[1::3], parts[2::3], strict=True):
+        if OPENING_TAG in following_text or _STRAY_CLOSING_TAG.search(following_text):
+            raise ValueError("a tag is unmatched, as when an argument quotes the end of a call")
+        calls.append(_parse_call(body.strip(), functions, call_format, is_closed=bool(closing_tag)))
+        content += following_text if following_text.strip() else ""
+    return text[:end] + content, calls
 
 
 def _find_reasoning_end(text: str) -> int:
@@ -102,15 +158,25 @@ def _create_call(name: str, arguments: dict[str, Any]) -> ToolCall:
     return ToolCall(name, msgspec.json.encode(arguments).decode())
 
 
-def _parse_call(body: str, functions: Mapping[str, ToolFunction], *, is_closed: bool) -> ToolCall:
+def _check_format(actual: ToolCallFormat, expected: str) -> None:
+    if expected not in (actual, ToolCallFormat.UNKNOWN):
+        raise ValueError(f"the call has format={actual}, expected {expected}")
+
+
+def _parse_call(
+    body: str, functions: Mapping[str, ToolFunction], call_format: str, *, is_closed: bool
+) -> ToolCall:
     """The closing tag may have been a stop string. Only a call of pairs has no other end."""
     if match := _FUNCTION_ELEMENT.fullmatch(body):
+        _check_format(ToolCallFormat.FUNCTION_ELEMENT, call_format)
         pattern, opening_tag, closing_tag = _PARAMETER_START, "<parameter=", "</parameter>"
     elif (match := _NAME_AND_PAIRS.fullmatch(body)) and (match[2] or match[1] in functions):
+        _check_format(ToolCallFormat.KEY_VALUE_PAIRS, call_format)
         if not is_closed:
             raise ValueError(f"the call of function={match[1]!r} may lack further arguments")
         pattern, opening_tag, closing_tag = _PAIR_START, "<arg_key>", "</arg_value>"
     else:
+        _check_format(ToolCallFormat.TAGGED_JSON, call_format)
         return _parse_json_call(body)
     *elements, remainder = (match[2] or "").split(closing_tag)
     pairs = [pair.groups() for pair in map(pattern.fullmatch, elements) if pair]
@@ -135,9 +201,44 @@ def _convert_value(text: str, schemas: list[Any] | None, root: dict[str, Any]) -
     for value in (text, text.strip()):  # A grammar allows whitespace around a listed value.
         if any(_allows_string(value, item) for item in _iterate_schemas(schemas, root)):
             return value
+    if not (types := _list_allowed_types(schemas, root)):
+        with contextlib.suppress(ValueError):
+            return msgspec.json.decode(text)
+        return _PYTHON_CONSTANTS.get(text, text)
+    with contextlib.suppress(ValueError):
+        parsed = _parse_literal(text)
+        if type(parsed) in types or (int in types and type(parsed) is float and not parsed % 1):
+            return parsed
+    if str not in types:
+        raise ValueError(f"the argument {text!r:.100} has none of its schema's types")
+    return text
+
+
+def _parse_literal(text: str) -> Any:
+    """Parse JSON, or a JSON value as Python prints it, which some templates do."""
     with contextlib.suppress(ValueError):
         return msgspec.json.decode(text)
-    return _PYTHON_CONSTANTS.get(text, text)
+    try:
+        value = ast.literal_eval(text.strip())
+        if msgspec.json.decode(msgspec.json.encode(value)) == value:
+            return value
+    except (SyntaxError, TypeError, MemoryError, OverflowError) as error:
+        raise ValueError(f"{text!r:.100} is no literal") from error
+    raise ValueError(f"{text!r:.100} has no JSON equivalent")
+
+
+def _list_allowed_types(schemas: list[Any], root: dict[str, Any]) -> set[type]:
+    """The result is empty if `schemas` name no type, or one that JSON Schema lacks."""
+    types: set[type] = set()
+    is_nullable = False
+    for item in _iterate_schemas(schemas, root):
+        types.update(map(type, _list_values(item) or ()))
+        is_nullable |= item.get("nullable") is True  # As transformers describes an Optional.
+        if isinstance(name := item.get("type"), str):
+            if name not in _JSON_TYPES:
+                return set()
+            types.update(_JSON_TYPES[name])
+    return types | {type(None)} if types and is_nullable else types
 
 
 def _has_type(schema: Any, root: dict[str, Any]) -> bool:

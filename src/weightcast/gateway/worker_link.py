@@ -350,6 +350,7 @@ class WorkerLink:
         self._pool.token_count += len(message.token_ids)
         if message.finish_reason is not None:
             self._end_attempt(message.attempt_id, None)
+            trajectory.set_tool_call_format(message.tool_call_format)
             trajectory.finish(
                 message.finish_reason, message.prompt_token_count, message.routed_experts
             )

@@ -66,6 +66,7 @@ class Tokens(_Message):
     top_logprobs: list[TopLogprobs] = []
     routed_experts: bytes = b""  # Of the whole sequence, beside `finish_reason`.
     can_resume: bool = True  # Whether another worker can continue after these tokens.
+    tool_call_format: str = ""  # Beside `finish_reason`.
 
 
 class Failed(_Message):

@@ -194,6 +194,10 @@ class Generation:
         if sink := self._get_sink_if_pinned():
             sink.set_prompt_details(details)
 
+    def set_tool_call_format(self, call_format: str) -> None:
+        if sink := self._get_sink_if_pinned():
+            sink.set_tool_call_format(call_format)
+
     def add_tokens(
         self,
         token_ids: Sequence[int],

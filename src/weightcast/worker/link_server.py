@@ -40,9 +40,13 @@ class _Attempt:
         self._texts: list[str] = []
         self._logprobs: list[float] = []
         self._top_logprobs: list[TopLogprobs] = []
+        self._tool_call_format = ""
 
     def set_prompt_details(self, details: PromptDetails) -> None:
         self._session.send(link.PromptDescribed(self.attempt_id, details))
+
+    def set_tool_call_format(self, call_format: str) -> None:
+        self._tool_call_format = call_format
 
     def add_tokens(
         self,
@@ -64,7 +68,7 @@ class _Attempt:
         self, finish_reason: str, prompt_token_count: int, routed_experts: bytes = b""
     ) -> None:
         message = self.pop_tokens(finish_reason, prompt_token_count)
-        message.routed_experts = routed_experts
+        message.routed_experts, message.tool_call_format = routed_experts, self._tool_call_format
         self._session.end_attempt(self, message)
 
     def abort(self, code: str, message: str) -> None:

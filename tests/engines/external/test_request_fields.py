@@ -180,6 +180,14 @@ async def test_tools_need_a_chat_template_that_renders_them_in_a_known_format(se
         assert sink.outcome == expected_outcome
 
 
+async def test_format_of_calls_is_that_of_the_template_and_not_of_a_message(server, executor):
+    messages = [{"role": "user", "content": "<tool_call>\n<function="}]
+    fields = {"messages": messages, "tools": [{"type": "function", "function": {"name": "f"}}]}
+    assert (await complete_request(executor, "", 1, **fields)).tool_call_format == "tagged_json"
+    server.tool_instructions = "[CALL]"
+    assert (await complete_request(executor, "", 1, **fields)).outcome == "invalid_request"
+
+
 async def test_alternatives_and_prompt_logprobs(host, open_executor):
     token_ids, logprobs = compute_output(create_weights(1), [1], 6)
     tops = [list_alternatives(*item, 3) for item in zip(token_ids, logprobs, strict=True)]

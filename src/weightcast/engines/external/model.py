@@ -25,7 +25,6 @@ from weightcast.engines.external.client import ServerError, ServerLostError, Ser
 from weightcast.engines.external.generation.failure_suspects import FailureSuspects
 from weightcast.engines.external.generation.output import OutputBuffer
 from weightcast.engines.external.generation.request import ParsedRequest, derive_seed, parse_request
-from weightcast.engines.external.generation.required_calls import create_neutral_chat
 from weightcast.engines.external.generation.routed_experts import (
     check_expert_start,
     encode_routed_experts,
@@ -46,7 +45,11 @@ from weightcast.engines.interface import (
 )
 from weightcast.engines.logprobs import check_prompt_logprob_count
 from weightcast.engines.stop_tokens import SpecialTokens
-from weightcast.engines.tool_calls import check_tool_call_format, has_callable_tools
+from weightcast.engines.tool_calls import (
+    create_neutral_chat,
+    detect_tool_call_format,
+    has_callable_tools,
+)
 from weightcast.errors import ErrorCode, GenerationError, InvalidWeightsError
 from weightcast.system.runtime import wait_for_event
 from weightcast.system.tasks import cancel_tasks, start_task
@@ -338,12 +341,13 @@ class ExternalModel(Model):
             prompt_ids = await self.api.tokenize_text(request.prompt, parsed.add_special_tokens)
         check_token_ids("prompt", prompt_ids, self.vocabulary_size)  # A tokenizer may have more.
         parameters, expert_start = parsed.parameters, parsed.routed_expert_start
-        if has_callable_tools(request.parameters):
-            check_tool_call_format(prompt := await self.api.detokenize_prompt(prompt_ids))
-            if parsed.required_calls and parsed.chat:
-                neutral_ids = await self.api.apply_chat_template(create_neutral_chat(parsed.chat))
-                instructions = await self.api.detokenize_prompt(neutral_ids)
-                grammar = parsed.required_calls.create_grammar(prompt, instructions)
+        if parsed.chat and has_callable_tools(request.parameters):
+            neutral_ids = await self.api.apply_chat_template(create_neutral_chat(parsed.chat))
+            call_format = detect_tool_call_format(await self.api.detokenize_prompt(neutral_ids))
+            sink.set_tool_call_format(call_format)
+            if parsed.required_calls:
+                prompt = await self.api.detokenize_prompt(prompt_ids)
+                grammar = parsed.required_calls.create_grammar(prompt, call_format)
                 parameters |= {"response_format": grammar}
         if expert_start:
             check_expert_start(expert_start, len(prompt_ids))

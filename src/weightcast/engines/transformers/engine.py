@@ -40,7 +40,7 @@ from weightcast.engines.transformers.decoder import (
     generate_steps,
 )
 from weightcast.engines.transformers.loader import LoadedModel, ModelLoader
-from weightcast.engines.transformers.text import check_tool_support
+from weightcast.engines.transformers.text import check_tool_support, read_tool_call_format
 from weightcast.errors import ConfigurationError, ErrorCode, GenerationError, InvalidWeightsError
 from weightcast.patcher.tensor_copy import parse_device
 from weightcast.system.directories import select_temporary_directory
@@ -223,7 +223,8 @@ class _TransformersModel(Model):
         run_on_thread = functools.partial(self._engine.run_for_request, adapter)
         prompt_ids = await run_on_thread(encode_prompt, model, request)
         if "tools" in request.parameters:
-            await run_on_thread(check_tool_support, model.tokenizer, request)
+            call_format = await run_on_thread(check_tool_support, model.tokenizer, request)
+            sink.set_tool_call_format(call_format)
         if request.needs_prompt_details:
             details = await run_on_thread(describe_prompt, model, request, prompt_ids)
             sink.set_prompt_details(details)
@@ -285,6 +286,7 @@ def open_recomputer(parameters: dict[str, Any], directory: Path) -> Recomputer:
             top_logprobs=[step.top_logprobs for step in steps],
             prompt_details=describe_prompt(model, request, prompt_ids),
             inexactness=inexactness,
+            tool_call_format=read_tool_call_format(model.tokenizer, request),
         )
 
     return recompute_output

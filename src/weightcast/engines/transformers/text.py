@@ -14,7 +14,12 @@ from weightcast.engines.chat import check_tools_rendered, decode_tool_arguments,
 from weightcast.engines.fields import parse_options, refuse_fields
 from weightcast.engines.interface import GenerationRequest
 from weightcast.engines.stop_tokens import SpecialTokens
-from weightcast.engines.tool_calls import check_tool_call_format, has_callable_tools
+from weightcast.engines.tool_calls import (
+    ToolCallFormat,
+    create_neutral_chat,
+    detect_tool_call_format,
+    has_callable_tools,
+)
 from weightcast.errors import InvalidRequestError
 
 _CONTEXT_TOKEN_COUNT = 5
@@ -59,19 +64,27 @@ def get_special_tokens(tokenizer: Any) -> SpecialTokens:
     return {token.content: token_id for token_id, token in tokens if token.special}
 
 
-def check_tool_support(tokenizer: Any, request: GenerationRequest) -> None:
-    """Raise unless the chat template renders the request's tools, and their calls can be parsed."""
+def check_tool_support(tokenizer: Any, request: GenerationRequest) -> ToolCallFormat:
+    """Raise unless the chat template renders the request's tools. Return the format of calls."""
     options = parse_options(request.parameters, PromptOptions)
     if not options.tools:
-        return
+        return ToolCallFormat.UNKNOWN
     messages, now = request.parameters["messages"], datetime.now(UTC)
     prompt, plain_prompt = _render_chat(tokenizer, messages, options, now), None
     with contextlib.suppress(InvalidRequestError):  # The template may require tools.
         plain_options = msgspec.structs.replace(options, tools=None)
         plain_prompt = _render_chat(tokenizer, messages, plain_options, now)
     check_tools_rendered(prompt, plain_prompt)
-    if has_callable_tools(request.parameters):
-        check_tool_call_format(prompt)
+    return read_tool_call_format(tokenizer, request)
+
+
+def read_tool_call_format(tokenizer: Any, request: GenerationRequest) -> ToolCallFormat:
+    """Return the format that the chat template asks for, if the request has callable tools."""
+    if not has_callable_tools(request.parameters):
+        return ToolCallFormat.UNKNOWN
+    chat = create_neutral_chat(request.parameters)
+    options, now = parse_options(chat, PromptOptions), datetime.now(UTC)
+    return detect_tool_call_format(_render_chat(tokenizer, chat["messages"], options, now))
 
 
 def _render_chat(

@@ -11,6 +11,7 @@ import msgspec
 from weightcast.engines.tool_calls import (
     OPENING_TAG,
     REASONING_END,
+    ToolCallFormat,
     ToolFunction,
     extract_tool_calls,
     index_functions,
@@ -22,27 +23,22 @@ _NO_ARGUMENTS = {"type": "object", "properties": {}, "additionalProperties": Fal
 
 
 class _CallFormat(NamedTuple):
-    instruction: str  # The first format whose instruction the template renders applies.
     prefix: str  # Of the function's name.
     infix: str  # Between the name and the arguments.
     suffix: str
     argument_style: str
 
 
-_FORMATS = (
-    _CallFormat(
-        "<tool_call>\n<function=",
-        "<tool_call>\n<function=",
-        ">\n",
-        "\n</function>\n</tool_call>",
-        "qwen_xml",
+_FORMATS = {
+    ToolCallFormat.FUNCTION_ELEMENT: _CallFormat(
+        "<tool_call>\n<function=", ">\n", "\n</function>\n</tool_call>", "qwen_xml"
     ),
-    _CallFormat("</arg_key>", "<tool_call>", "", "</tool_call>", "glm_xml"),
-    _CallFormat(
-        OPENING_TAG, '<tool_call>\n{"name": "', '", "arguments": ', "}\n</tool_call>", "json"
+    ToolCallFormat.KEY_VALUE_PAIRS: _CallFormat("<tool_call>", "", "</tool_call>", "glm_xml"),
+    ToolCallFormat.TAGGED_JSON: _CallFormat(
+        '<tool_call>\n{"name": "', '", "arguments": ', "}\n</tool_call>", "json"
     ),
-    _CallFormat("", '{"name": "', '", "parameters": ', "}", "json"),
-)
+    ToolCallFormat.UNTAGGED_JSON: _CallFormat('{"name": "', '", "parameters": ', "}", "json"),
+}
 
 
 class _NamedChoice(msgspec.Struct, forbid_unknown_fields=True):
@@ -60,12 +56,9 @@ class RequiredCalls(NamedTuple):
     functions: Mapping[str, ToolFunction]  # Those that may be called.
     allows_several: bool
 
-    def create_grammar(self, prompt: str, instructions: str) -> dict[str, Any]:
-        """`prompt` is the rendered chat, and `instructions` the rendered `create_neutral_chat`.
-
-        Reasoning may precede calls in tags.
-        """
-        _, prefix, infix, suffix, style = next(f for f in _FORMATS if f.instruction in instructions)
+    def create_grammar(self, prompt: str, call_format: ToolCallFormat) -> dict[str, Any]:
+        """`prompt` is the rendered chat. Reasoning may precede calls in tags."""
+        prefix, infix, suffix, style = _FORMATS[call_format]
         has_tags = prefix.startswith(OPENING_TAG)
         tags = [
             _create_tag(
@@ -118,11 +111,6 @@ def parse_required_calls(fields: Mapping[str, Any]) -> RequiredCalls | None:
             "each with a name"
         )
     return RequiredCalls(fields["tools"], functions, options.parallel_tool_calls and not is_named)
-
-
-def create_neutral_chat(chat: dict[str, Any]) -> dict[str, Any]:
-    """Replace the messages of `chat`, which may quote the tags of any format."""
-    return chat | {"messages": [{"role": "user", "content": "?"}], "continue_final_message": False}
 
 
 def _create_optional_reasoning(prompt: str) -> dict[str, Any]:
