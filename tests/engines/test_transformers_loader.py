@@ -279,7 +279,9 @@ def test_generation_config_supplies_only_the_end_tokens(tmp_path):
 
 
 def test_top_level_end_tokens_apply_to_the_text_model(tmp_path):
-    save_network(tmp_path, "qwen3_5_text", layer_types=["full_attention"] * 2, eos_token_id=3)
+    save_network(
+        tmp_path, "qwen3_5_text", layer_types=["linear_attention", "full_attention"], eos_token_id=3
+    )
     text_config = json.loads((path := tmp_path / "config.json").read_text())
     settings = {"model_type": "qwen3_5", "text_config": text_config, "eos_token_id": [3, 9]}
     path.write_text(json.dumps(settings))

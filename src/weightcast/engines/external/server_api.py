@@ -311,7 +311,8 @@ class ReloadableServerApi(ServerApi, ABC):
         """A version without a tokenizer has that of the server's checkpoint."""
         if not any(directory.glob("tokenizer*.json")):
             checkpoint = await self.read_initial_checkpoint()
-            directory = await asyncio.to_thread(find_model_directory, checkpoint) or directory
+            initial_directory = await asyncio.to_thread(find_model_directory, checkpoint)
+            directory = initial_directory or directory
         return await super().read_special_tokens(directory)
 
     async def load_adapter(self, name: str, directory: Path) -> None:
