@@ -4,6 +4,7 @@ import itertools
 import random
 import sqlite3
 import time
+from unittest.mock import Mock
 
 import msgspec
 import pytest
@@ -158,6 +159,20 @@ def test_damaged_row_or_file_is_dropped(tmp_path):
     assert list(read_ages(tmp_path)) == ["second-block"]
     path.write_bytes(b"not a database" * 1000)
     write_blocks(tmp_path, "a")
+    assert list(read_ages(tmp_path)) == ["a"]
+
+
+@pytest.mark.parametrize(
+    "error_code", [sqlite3.SQLITE_CANTOPEN, sqlite3.SQLITE_IOERR_READ, sqlite3.SQLITE_BUSY]
+)
+def test_transient_error_fails_the_load_and_keeps_the_database(tmp_path, monkeypatch, error_code):
+    write_blocks(tmp_path, "a")
+    error = sqlite3.OperationalError("injected")
+    error.sqlite_errorcode = error_code
+    with monkeypatch.context() as patch:
+        patch.setattr(sqlite3, "connect", Mock(side_effect=error))
+        with pytest.raises(ConfigurationError, match=f"{SESSION_FILE_NAME}: injected"):
+            read_ages(tmp_path)
     assert list(read_ages(tmp_path)) == ["a"]
 
 

@@ -10,7 +10,7 @@ from pathlib import Path
 import msgspec
 from blake3 import blake3
 
-from weightcast.errors import ChecksumMismatchError, InsufficientSpaceError
+from weightcast.errors import ChecksumMismatchError, ConfigurationError, InsufficientSpaceError
 from weightcast.log.database import open_database
 from weightcast.sessions.messages import BlockHeader, SessionBlock, SessionKind
 from weightcast.sessions.store import SessionStore
@@ -70,6 +70,7 @@ class SessionFile:
 
         `max_pin_seconds` is the lifetime of a session in format 1. An origin that has lost its log
         has none, and copies those sessions from its peers.
+        Raises ConfigurationError if the database may be intact but cannot be read.
         """
         if not self._path.exists():
             return
@@ -85,10 +86,14 @@ class SessionFile:
                         store.merge_block(block, offset_seconds)
                     self.needs_rewrite |= bool(batch.records)
         except (sqlite3.Error, UnicodeDecodeError, ChecksumMismatchError) as error:
-            logger.error("cannot read sessions: path=%s error=%r", self._path, str(error))
             self.close()
-            if getattr(error, "sqlite_errorcode", None) != sqlite3.SQLITE_FULL:
+            # A corrupt schema or header can also give SQLITE_ERROR.
+            primary_code = getattr(error, "sqlite_errorcode", sqlite3.SQLITE_ERROR) & 0xFF
+            if primary_code in (*_CORRUPTION_CODES, sqlite3.SQLITE_ERROR):
                 self._remove_database()
+            elif primary_code != sqlite3.SQLITE_FULL:  # The schema of a new database did not fit.
+                raise ConfigurationError(f"cannot read {self._path}: {error}") from error
+            logger.error("cannot read sessions: path=%s error=%r", self._path, str(error))
         else:
             self._rows.append((store.next_sequence, row_id))
 
