@@ -13,4 +13,4 @@
   tokens (0.2 s each) and with 303 (9.8 s each, on an overloaded machine). But each sequence costs a request, and with 303 they exceeded a limit of 1,024.
   At a real model's speed that can outlast `--server-timeout-seconds`, which fails the whole server. A limit that is safe would pass the test
   and help no vocabulary with hundreds of special tokens.
-- **Test.** `test_eos_inside_a_character_finishes_on_an_unrepeatable_server`. Open: `test_special_token_inside_a_character_finishes_on_an_unrepeatable_server`.
+- **Test.** `test_eos_inside_a_character_finishes`. Open: `test_special_token_inside_a_character_finishes_on_an_unrepeatable_server`.

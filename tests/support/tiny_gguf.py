@@ -3,6 +3,7 @@
 import os
 import shutil
 import string
+from collections.abc import Sequence
 from pathlib import Path
 
 import gguf
@@ -23,7 +24,14 @@ def find_llama_server() -> str | None:
     return shutil.which(os.environ.get("LLAMA_SERVER", "llama-server"))
 
 
-def write_tiny_gguf(directory: Path, seed: int, *, repeated_text: str = "") -> Path:
+def write_tiny_gguf(
+    directory: Path,
+    seed: int,
+    *,
+    repeated_text: str = "",
+    chat_template: str = CHAT_TEMPLATE,
+    extra_tokens: Sequence[bytes] = (),
+) -> Path:
     """Write `model.gguf`. With `repeated_text`, the model repeats it in one token per byte.
 
     Each byte of `repeated_text` must be unique. The repetition starts after any other token.
@@ -31,6 +39,7 @@ def write_tiny_gguf(directory: Path, seed: int, *, repeated_text: str = "") -> P
     special_tokens = ["<unk>", "<s>", "</s>"]
     byte_tokens = [f"<0x{value:02X}>" for value in range(256)]
     text_tokens = ["\u2581", *string.ascii_letters, *(a + b for a in "aeiou" for b in "lmnrst")]
+    text_tokens += extra_tokens
     tokens = special_tokens + byte_tokens + text_tokens
     directory.mkdir(parents=True, exist_ok=True)
     writer = gguf.GGUFWriter(directory / "model.gguf", "llama")
@@ -41,14 +50,14 @@ def write_tiny_gguf(directory: Path, seed: int, *, repeated_text: str = "") -> P
     writer.add_head_count(2)
     writer.add_layer_norm_rms_eps(1e-5)
     writer.add_tokenizer_model("llama")
-    writer.add_token_list(tokens)
+    writer.add_token_list([t if isinstance(t, bytes) else t.encode() for t in tokens])
     writer.add_token_scores([float(len(token)) for token in tokens])
     writer.add_token_types(
         [gguf.TokenType.UNKNOWN, gguf.TokenType.CONTROL, gguf.TokenType.CONTROL]
         + [gguf.TokenType.BYTE] * len(byte_tokens)
         + [gguf.TokenType.NORMAL] * len(text_tokens)
     )
-    writer.add_chat_template(CHAT_TEMPLATE)
+    writer.add_chat_template(chat_template)
     generator = np.random.default_rng(seed)
 
     def create_matrix(row_count: int, column_count: int = _WIDTH) -> np.ndarray:

@@ -21,6 +21,7 @@ from tests.support.external_engine import (
 from tests.support.host import RecordingSink, install_version, open_host, wait_for_serving_version
 from tests.support.http_api import get_token_ids, open_http_api
 from tests.support.tiny_gguf import find_llama_server, write_tiny_gguf
+from weightcast.engines.external.client import ServerClient
 from weightcast.engines.external.servers.llama_cpp import api as llama_cpp
 from weightcast.engines.external.servers.llama_cpp import probes as llama_cpp_probes
 from weightcast.engines.external.servers.llama_cpp.probes import ServerProbes
@@ -139,7 +140,7 @@ async def test_b4_each_version_matches_a_fresh_server(tmp_path, host, executor, 
 async def test_text_chat_stop_strings_and_resumption(tmp_path, host, executor):
     await install_model(host, executor, 1, write_tiny_gguf(tmp_path / "1", 1))
     messages = [{"role": "user", "content": "hello"}]
-    whole = await complete_request(executor, "<user>hello<assistant>", 30)
+    whole = await complete_request(executor, "<user>hello<assistant>", 30, add_special_tokens=False)
     chat = await complete_request(executor, "", 30, messages=messages)
     assert chat.token_ids == whole.token_ids and len(whole.token_ids) == 30
     fields = {"version": 1, "token_ids": tuple(whole.token_ids[:11]), "messages": messages}
@@ -164,7 +165,8 @@ async def test_fields_are_applied_as_on_other_servers_or_refused(tmp_path, host,
         with pytest.raises(InvalidRequestError, match=name):
             start_request(executor, PROMPT, 4, **{name: value})
     continued = await complete_request(executor, "", 8, messages=reply, continue_final_message=True)
-    assert continued.text == (await complete_request(executor, "<user>a<assistant>b", 8)).text
+    plain = await complete_request(executor, "<user>a<assistant>b", 8, add_special_tokens=False)
+    assert continued.text == plain.text
 
     penalized = await complete_request(executor, PROMPT, 24, repetition_penalty=5)
     reference = await compute_reference(directory, PROMPT, 24, repeat_penalty=5, repeat_last_n=-1)
@@ -223,17 +225,18 @@ async def test_omitted_tokens_do_not_depend_on_a_repeatable_server(
     )
     create_body, positions = llama_cpp._create_body, set()
 
-    def create_unrepeatable_body(completion):
-        is_repeated = len(completion.prompt_ids) in positions
-        positions.add(len(completion.prompt_ids))
-        return create_body(completion) | {"logit_bias": {"270": 100} if is_repeated else {}}
+    def create_unrepeatable_body(*arguments):
+        body = create_body(*arguments)
+        is_repeated = len(body["prompt"]) in positions
+        positions.add(len(body["prompt"]))
+        return body | {"logit_bias": {"270": 100} if is_repeated else {}}
 
     monkeypatch.setattr(llama_cpp, "_create_body", create_unrepeatable_body)
     sink = await complete_request(executor, PROMPT, 12)
     assert (sink.token_ids, sink.outcome) == ([3 + b for b in 2 * text.encode()], "length")
     positions.clear()
     sink = await complete_request(executor, PROMPT, 7)  # The last character is cut.
-    assert (sink.token_ids, sink.outcome) == ([3 + b for b in text.encode()], "length")
+    assert (sink.token_ids, sink.outcome) == ([3 + b for b in (2 * text).encode()[:7]], "length")
 
 
 async def test_output_that_is_not_valid_utf_8_finishes(tmp_path, host, executor):
@@ -253,10 +256,11 @@ async def test_output_that_is_not_valid_utf_8_finishes(tmp_path, host, executor)
             assert (sink.token_ids, sink.text, sink.outcome) == (token_ids, text, outcome)
 
 
-async def test_eos_inside_a_character_finishes_on_an_unrepeatable_server(
-    tmp_path, host, executor, monkeypatch
+@pytest.mark.parametrize("batch_token_count", [1, 2, 16])
+async def test_eos_inside_a_character_finishes(
+    tmp_path, host, executor, monkeypatch, batch_token_count
 ):
-    monkeypatch.setattr(llama_cpp, "_list_recovery_bodies", lambda *_: ())  # As if all diverged.
+    monkeypatch.setattr(llama_cpp, "BATCH_TOKEN_COUNT", batch_token_count)
     await install_model(host, executor, 1, write_tiny_gguf(tmp_path / "1", 1))
     for token_ids in ([3 + 0xE4, 2], [3 + 0xF0, 3 + 0x9F, 3 + 0x98, 2]):
         sink = await complete_request(executor, PROMPT, 9, **force_token_order(token_ids))
@@ -324,13 +328,105 @@ async def test_request_without_a_token_is_retried_unless_the_server_has_crashed(
         assert (await complete_request(executor, [1], 8, **fields)).outcome == outcome
 
 
-async def test_special_token_that_cannot_be_identified_is_not_sampled_again(
-    tmp_path, host, executor, monkeypatch
+async def test_token_ids_are_the_sampled_ones_although_others_have_the_same_bytes(
+    tmp_path, host, executor
 ):
+    directory = write_tiny_gguf(tmp_path / "1", 1, extra_tokens=[b"\xe2\x82"])
+    await install_model(host, executor, 1, directory)
+    token_ids = [VOCABULARY_SIZE, 0, 3 + 0xAC, 270]  # 0 is special, and has no bytes.
+    sink = await complete_request(executor, [1], 4, **force_token_order(token_ids))
+    assert (sink.token_ids, sink.text, sink.outcome) == (token_ids, "\u20ack", "length")
+    for index, token_id in enumerate(token_ids):
+        fields = {"n_probs": 1000, "grammar": 'root ::= "a"'}
+        reference = await compute_reference(directory, [1, *token_ids[:index]], 1, **fields)
+        candidates = reference["completion_probabilities"][0]["top_logprobs"]
+        (expected,) = (item["logprob"] for item in candidates if item["id"] == token_id)
+        assert sink.logprobs[index] == pytest.approx(expected, abs=0.02)
+
+
+async def test_output_ends_at_the_context_length_despite_context_shift(
+    tmp_path, host, list_servers
+):
+    command = SOCKET_COMMAND.replace("--ctx-size 8192", "--ctx-size 512 --context-shift")
+    options = {"server_type": "llama.cpp", "command": command}
+    async with run_external_executor(tmp_path / "agent", **options) as executor:
+        await install_model(host, executor, 1, write_tiny_gguf(tmp_path / "1", 1))
+        for fields in ({}, {"grammar": "root ::= [a-z] root"}):
+            sink = await complete_request(executor, PROMPT[:236], 40, **fields)
+            assert (len(sink.token_ids), sink.outcome) == (20, "length")
+            last = await complete_request(executor, PROMPT[:236] + sink.token_ids[:-1], 1, **fields)
+            assert last.logprobs == pytest.approx(sink.logprobs[-1:], abs=0.05)
+        for prompt in (PROMPT[:256], []):
+            assert (await complete_request(executor, prompt, 1)).outcome == "invalid_request"
+
+
+async def test_stop_string_may_be_a_special_token_or_end_a_grammar(tmp_path, host, executor):
     await install_model(host, executor, 1, write_tiny_gguf(tmp_path / "1", 1))
-    monkeypatch.setattr(llama_cpp, "_list_recovery_bodies", lambda *_: ())  # As if all diverged.
-    sink = await complete_request(executor, [1], 4, **force_token_order([3 + 0xE4, 0, 270, 271]))
-    assert (sink.token_ids, sink.outcome) == ([], "generation_failed")
+    sink = await complete_request(executor, [5], 9, stop="<s>", **force_token_order([270, 1, 271]))
+    assert (sink.token_ids, sink.text, sink.outcome) == ([270, 1], "k", "stop")
+    with pytest.raises(InvalidRequestError, match="special token '</s>'"):
+        start_request(executor, [1], 9, stop="a</s>")
+    sink = await complete_request(executor, [1], 99, stop="23", grammar='root ::= "1234" root')
+    assert (sink.token_ids, sink.text) == ([3 + value for value in b"123"], "1")
+    assert (len(sink.logprobs), sink.outcome) == (3, "stop")
+
+
+async def test_request_with_a_grammar_counts_as_progress(tmp_path, host, executor, monkeypatch):
+    async def post_after_gate(client, path, body, *arguments, **options):
+        if body.get("return_tokens"):
+            await gate.wait()
+        return await post(client, path, body, *arguments, **options)
+
+    await install_model(host, executor, 1, write_tiny_gguf(tmp_path / "1", 1))
+    post, gate = ServerClient.post, asyncio.Event()
+    monkeypatch.setattr(ServerClient, "post", post_after_gate)
+    monkeypatch.setattr(llama_cpp, "PROGRESS_INTERVAL_SECONDS", 0.01)
+    _, sink = start_request(executor, [1], 8, grammar='root ::= "7"')
+    (served,) = executor._set.served
+    await wait_until_async(lambda: served.withheld_token_count > 1)
+    gate.set()
+    assert (await sink.wait_for_outcome(), sink.text) == ("stop", "7")
+
+
+LEARNER_TEMPLATE = """{{ bos_token }}{% if tools %}{{ tools | tojson }}{% endif %}
+{% for message in messages %}
+    {% generation %}{{ message.role }}:{{ message.content | trim }}{% endgeneration %}
+    {% for call in message.tool_calls or [] %}{{ call.function.arguments | tojson }}{% endfor %}
+{% endfor %}
+{% if add_generation_prompt and enable_thinking is defined %}<think>{% endif %}
+end
+
+"""
+
+
+async def test_chat_prompt_is_that_of_the_learner(tmp_path, host, executor):
+    from transformers.utils.chat_template_utils import render_jinja_template
+
+    directory = write_tiny_gguf(tmp_path / "1", 1, chat_template=LEARNER_TEMPLATE)
+    await install_model(host, executor, 1, directory)
+    function = {"name": "pay", "arguments": {"amount": 1234567.125, "note": "<\u00e9>"}}
+    call = {"type": "function", "function": function}
+    reply = {"role": "assistant", "content": "b ", "tool_calls": [call]}
+    messages = [{"role": "user", "content": "a"}, reply, {"role": "tool", "content": "c"}]
+    tools = [{"type": "function", "function": {"name": "pay", "strict": True}}]
+    for fields, variables in [
+        ({"messages": messages}, {}),
+        ({"messages": messages, "tools": tools}, {"enable_thinking": True}),
+        ({"messages": messages[:2], "continue_final_message": True}, {}),
+    ]:
+        (prompt,), _ = render_jinja_template(
+            [fields["messages"]],
+            chat_template=LEARNER_TEMPLATE,
+            add_generation_prompt="continue_final_message" not in fields,
+            bos_token="<s>",
+            **{name: fields[name] for name in fields.keys() - {"messages"}} | variables,
+        )
+        options = {"needs_prompt_details": True, "tool_choice": "none"}
+        expected = await complete_request(executor, prompt, 0, add_special_tokens=False, **options)
+        chat = await complete_request(
+            executor, "", 0, chat_template_kwargs=variables, **fields | options
+        )
+        assert chat.prompt_details == expected.prompt_details is not None, chat.message
 
 
 async def test_masks_and_biases_change_no_logprob(tmp_path, host, executor):
@@ -352,7 +448,8 @@ async def test_masks_and_biases_change_no_logprob(tmp_path, host, executor):
 
 async def test_rare_fields_and_values_are_applied_or_refused(tmp_path, host, executor):
     await install_model(host, executor, 1, write_tiny_gguf(tmp_path / "1", 1))
-    greedy = await complete_request(executor, "<assistant>planb<user>c<assistant>", 8)
+    prompt = "<assistant>planb<user>c<assistant>"
+    greedy = await complete_request(executor, prompt, 8, add_special_tokens=False)
     reply = {"role": "assistant", "content": "b", "reasoning": "plan"}
     messages = [reply, {"role": "user", "content": "c"}]
     for temperature in (0, 1e-40):

@@ -384,6 +384,7 @@ class ExternalModel(Model):
                 if token_count := sum(len(delta.token_ids) for delta in deltas):
                     self._suspects.remove_request(sink)
                     self.withheld_token_count += token_count * is_withheld
+                self.withheld_token_count += sum(delta.is_progress for delta in deltas)
                 is_prefilled.set()
                 if is_report_due:  # Only now has the server's identity been confirmed.
                     sink.set_prompt_details(PromptDetails(prompt_ids))

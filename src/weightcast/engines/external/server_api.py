@@ -54,6 +54,7 @@ class Delta(msgspec.Struct, gc=False):
     finish_reason: str | None = None
     top_logprobs: Sequence[TopLogprobs] = ()  # At least the requested ones, in any order.
     may_end_inside_character: bool = False  # Although it has text.
+    is_progress: bool = False  # The server is computing tokens that it reports only later.
 
 
 class _DetokenizeReply(msgspec.Struct):

@@ -114,6 +114,7 @@ class _ProcessModel(ExternalModel):
         if isinstance(self.api, LlamaCppApi):
             self.vocabulary_size = await self.api.read_vocabulary_size()
             await self.api.check_files(self.pin.directory, self._engine.options.ignored_weights)
+            await self.api.read_settings()
         elif isinstance(self.api, ReloadableServerApi):
             self.vocabulary_size = read_vocabulary_size(self.pin.directory)
             await self._check_weights(self.api)

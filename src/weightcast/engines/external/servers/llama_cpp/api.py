@@ -1,12 +1,14 @@
 """llama.cpp's routes. Its OpenAI route reports token IDs only with logprobs, so this uses its own.
 
-A stream has no event for a token that ends inside a UTF-8 character. `tokens_predicted` reveals
-the omission.
+A stream omits each token that ends inside a UTF-8 character, and only an unstreamed reply has all
+IDs. So an output is a series of short requests, each of which continues the cached prompt.
 """
 
+import asyncio
+import codecs
 import contextlib
 import re
-from collections.abc import AsyncGenerator, Awaitable, Callable, Iterator, Sequence
+from collections.abc import AsyncGenerator, Awaitable, Callable, Sequence
 from pathlib import Path
 from typing import Any
 
@@ -20,19 +22,22 @@ from weightcast.engines.external.server_api import (
     ServerApi,
     ServerRequest,
     TokenizeReply,
-    create_stream_error,
 )
+from weightcast.engines.external.servers.llama_cpp.chat_template import ChatTemplates
 from weightcast.engines.external.servers.llama_cpp.context import OVERFLOW_MESSAGE, ContextBudget
-from weightcast.engines.external.servers.llama_cpp.omissions import (
-    MIN_TEMPERATURE,
-    Omission,
-    OmissionResolver,
+from weightcast.engines.external.servers.llama_cpp.probes import (
+    COMMON_FIELDS,
+    Position,
+    ServerProbes,
 )
-from weightcast.engines.external.servers.llama_cpp.probes import EMPTY_CHAT_PARSER, ServerProbes
-from weightcast.engines.interface import TopLogprobs
+from weightcast.engines.logprobs import select_top_logprobs
+from weightcast.engines.stop_tokens import SpecialTokens
 from weightcast.engines.tensor_names import refuse_unused_weights
-from weightcast.errors import GenerationFailedError, InvalidRequestError
+from weightcast.errors import InvalidRequestError
+from weightcast.system.tasks import cancel_tasks
 
+BATCH_TOKEN_COUNT = 16  # Of one request to the server.
+PROGRESS_INTERVAL_SECONDS = 1.0
 # The command line and the model file can enable more samplers, and temperature is last by default.
 _SAMPLER_SETTINGS = {
     "dynatemp_range": 0,
@@ -42,51 +47,36 @@ _SAMPLER_SETTINGS = {
 }
 _WEIGHT_SUFFIXES = (".gguf", ".safetensors")
 _SHARD_INDEX = re.compile(r"-\d{5}(?=-of-\d{5}\.gguf$)")
-_FULL_CONTEXT_MESSAGE = "exceeds the available context size"
-_MAX_COMPARED_EVENT_COUNT = 4  # Their logprobs tell which of several sequences was omitted.
-_MAX_ENDING_SAMPLE_COUNT = 256
+_MIN_TEMPERATURE = 1e-5
 _MAX_OVERFLOW_COUNT = 3  # Of one request. Only the first precedes the limit on the context.
+_MAX_CHARACTER_BYTES = 4
+# As in the server, a lead byte with too few bytes after it, even if those are no continuation.
+_INCOMPLETE_ENDING = re.compile(rb"(?s)([\xc0-\xdf]|[\xe0-\xef].?|[\xf0-\xf7].{0,2})\Z")
 
 
-class _Candidate(msgspec.Struct, gc=False):
-    id: int
-    logprob: float
+class _Reply(msgspec.Struct):
+    tokens: list[int]
+    stop_type: str
+    completion_probabilities: list[Position] = []
 
 
-class _Position(_Candidate, gc=False):
-    top_logprobs: list[_Candidate] = []
-    bytes: list[int] = []  # Of the event's `content`, in which invalid UTF-8 has been replaced.
+class _Output:
+    """The tokens of one completion so far."""
 
-    def get_candidates(self) -> TopLogprobs:
-        return {candidate.id: candidate.logprob for candidate in self.top_logprobs}
+    def __init__(self, completion: ServerRequest, context_length: int) -> None:
+        self.completion = completion
+        self.token_ids: list[int] = []
+        # With --context-shift, the server would drop tokens of a full context and continue.
+        self.max_tokens = min(completion.max_tokens, context_length - len(completion.prompt_ids))
+        self.is_finished = False
+        self._decoder = codecs.getincrementaldecoder("utf-8")(errors="replace")
 
-
-class _Event(msgspec.Struct, gc=False):
-    content: str = ""
-    tokens: list[int] = []
-    tokens_predicted: int = 0
-    completion_probabilities: list[_Position] = []
-    stop: bool = False
-    stop_type: str = ""
-    error: Any = None
-
-    @property
-    def finish_reason(self) -> str:
-        return "length" if self.stop_type == "limit" else "stop"
-
-    def get_bytes(self) -> bytes:
-        """A server may report no position, as for a token of speculative decoding."""
-        positions = self.completion_probabilities
-        return bytes(positions[0].bytes) if positions else self.content.encode()
-
-    def remove_eos_text(self, eos_texts: dict[int, str]) -> None:
-        if self.tokens and (text := eos_texts.get(self.tokens[-1])):
-            self.content = self.content.removesuffix(text)
-            for position in self.completion_probabilities:
-                position.bytes = list(bytes(position.bytes).removesuffix(text.encode()))
-
-    def count_omitted_tokens(self, streamed: Delta) -> int:
-        return self.tokens_predicted - len(streamed.token_ids) - len(self.tokens)
+    def add_token(self, token_id: int, piece: bytes, finish_reason: str | None) -> Delta:
+        self.token_ids.append(token_id)
+        self.is_finished = finish_reason is not None
+        text = self._decoder.decode(b"" if finish_reason == "stop" else piece, self.is_finished)
+        is_partial = bool(self._decoder.getstate()[0])
+        return Delta([token_id], text, None, finish_reason, may_end_inside_character=is_partial)
 
 
 class _SlotSettings(msgspec.Struct):
@@ -96,6 +86,11 @@ class _SlotSettings(msgspec.Struct):
 class _Properties(msgspec.Struct):
     model_path: str
     default_generation_settings: _SlotSettings
+    total_slots: int
+    chat_template: str = ""
+    chat_template_tool_use: str = ""
+    bos_token: str = ""
+    eos_token: str = ""
 
 
 class _ModelMetadata(msgspec.Struct):
@@ -115,48 +110,41 @@ class _Adapter(msgspec.Struct):
     scale: float
 
 
-class _TemplateReply(msgspec.Struct):
-    prompt: str
-
-
-_event_decoder = msgspec.json.Decoder(_Event)
-
-
-def _create_body(completion: ServerRequest) -> dict[str, Any]:
+def _create_body(output: _Output, token_count: int) -> dict[str, Any]:
+    completion = output.completion
     parameters = NEUTRAL_SAMPLING | completion.parameters
-    if parameters["temperature"] < MIN_TEMPERATURE:  # The scaled logits could overflow.
+    if parameters["temperature"] < _MIN_TEMPERATURE:  # The scaled logits could overflow.
         parameters["temperature"] = 0.0
     return {
         **_SAMPLER_SETTINGS,
         **parameters,
+        **COMMON_FIELDS,
         "ignore_eos": False,  # The server would forbid the token, which the others generate.
         "repeat_penalty": parameters["repetition_penalty"],
-        "prompt": completion.prompt_ids,
-        "n_predict": completion.max_tokens,
-        "seed": completion.seed,
-        "n_probs": completion.top_logprob_count or 1,  # Also for `_Position.bytes`.
-        "chat_parser": EMPTY_CHAT_PARSER,
+        "prompt": completion.prompt_ids + output.token_ids,
+        "n_predict": token_count,
+        "seed": derive_seed(completion.seed, len(output.token_ids)),
+        "n_probs": (completion.top_logprob_count or 1) * completion.has_logprobs,
         "return_tokens": True,
+        "response_fields": _Reply.__struct_fields__,
     }
 
 
-def _list_recovery_bodies(
-    completion: ServerRequest, streamed: Delta, event: _Event, is_stateful: bool
-) -> Iterator[dict[str, Any]]:
-    """Yield requests that sample the tokens from `streamed` to `event` again.
+def _index_positions(reply: _Reply, pieces: list[bytes]) -> dict[int, Position]:
+    """Return the reported positions by the index of their token, whose bytes `pieces` has.
 
-    State needs a repetition. So does invalid UTF-8, which is rarely sampled twice otherwise.
+    The server omits a token that ends inside a character, and those of a stop string. It reports
+    a token of speculative decoding without alternatives, and with logprob=0.
     """
-    body = _create_body(completion)
-    if is_stateful or event.finish_reason != "length":
-        yield body | {"n_predict": event.tokens_predicted}
-    if is_stateful:
-        return
-    context_ids = completion.prompt_ids + streamed.token_ids
-    token_count = event.tokens_predicted - len(streamed.token_ids)
-    for index in range(_MAX_ENDING_SAMPLE_COUNT if body["temperature"] else 1):
-        seed = derive_seed(completion.seed, len(context_ids) + index)
-        yield body | {"prompt": context_ids, "n_predict": token_count, "seed": seed}
+    indexes, ending = [], b""
+    for index, piece in enumerate(pieces):
+        ending = (ending + piece)[-_MAX_CHARACTER_BYTES:]
+        if not _INCOMPLETE_ENDING.search(ending):
+            indexes.append(index)
+    positions = dict(zip(indexes, reply.completion_probabilities, strict=False))
+    if [reply.tokens[i] for i in positions] != [p.id for p in reply.completion_probabilities]:
+        return {}
+    return {index: position for index, position in positions.items() if position.top_logprobs}
 
 
 class LlamaCppApi(ServerApi):
@@ -165,11 +153,32 @@ class LlamaCppApi(ServerApi):
     passed_fields = ServerApi.passed_fields | grammar_fields
     stateful_fields = frozenset[str]()  # Its penalties count the prompt's tokens too.
 
+    # `read_settings` sets these.
+    _context_length: int
+    _slots: asyncio.Semaphore  # More outputs would evict each other's cache between requests.
+    _pieces: dict[int, bytes]
+    _templates: ChatTemplates
+
     def __init__(self, client: ServerClient) -> None:
         super().__init__(client)
         self._context = ContextBudget()
-        self._omissions = OmissionResolver(client)
         self.probes = ServerProbes(client)
+
+    async def read_settings(self) -> None:
+        """Call it once, before any chat or completion."""
+        properties = await self.client.get("/props", _Properties)
+        self._context_length = properties.default_generation_settings.n_ctx
+        self._slots = asyncio.Semaphore(properties.total_slots)
+        self._pieces = await self.probes.read_pieces()
+        self._templates = ChatTemplates(
+            properties.chat_template,
+            properties.chat_template_tool_use,
+            {"bos_token": properties.bos_token, "eos_token": properties.eos_token},
+        )
+
+    async def read_special_tokens(self, directory: Path) -> SpecialTokens:
+        token_ids = [token_id for token_id, piece in self._pieces.items() if not piece]
+        return await self.probes.read_token_texts(token_ids)
 
     async def check_files(self, directory: Path, ignored_patterns: Sequence[str]) -> None:
         """Require that the server has loaded every weight file. It fails on an unused tensor."""
@@ -190,13 +199,18 @@ class LlamaCppApi(ServerApi):
     def adapt_chat(self, chat: dict[str, Any], ends_with_reply: bool) -> dict[str, Any]:
         if ends_with_reply and "continue_final_message" not in chat:
             raise InvalidRequestError(
-                "llama.cpp continues a last message with role=assistant: set "
-                "continue_final_message, or end `messages` with another role"
+                "on llama.cpp, a last message with role=assistant needs continue_final_message: "
+                "set it, or end `messages` with another role"
             )
         for message in chat["messages"]:
             if "reasoning" in message:
                 message.setdefault("reasoning_content", message["reasoning"])
         return super().adapt_chat(chat, ends_with_reply)
+
+    def create_stop_fields(
+        self, stop_texts: list[str], parameters: dict[str, Any]
+    ) -> dict[str, Any]:
+        return {"stop": stop_texts} if parameters.keys() & self.grammar_fields else {}
 
     async def tokenize_text(self, text: str, add_special_tokens: bool) -> list[int]:
         body = {"content": text, "add_special": add_special_tokens}
@@ -204,146 +218,104 @@ class LlamaCppApi(ServerApi):
 
     async def apply_chat_template(self, chat: dict[str, Any]) -> list[int]:
         try:
-            reply = await self.client.post("/apply-template", chat, _TemplateReply)
-        except ServerError as error:
-            if error.status == 500:  # The route runs no model, and reports invalid input so.
-                error.status = 400
-            raise
-        return await self.tokenize_text(reply.prompt, add_special_tokens=True)
+            prompt = await asyncio.to_thread(self._templates.render_chat, chat)
+        except InvalidRequestError as error:
+            raise ServerError(str(error), 400) from error
+        return await self.tokenize_text(prompt, add_special_tokens=False)
 
     async def stream_completion(
         self, completion: ServerRequest, confirm_identity: Callable[[], Awaitable[None]]
     ) -> AsyncGenerator[list[Delta], None]:
-        parameters = completion.parameters
-        # A grammar's state would not survive a new request.
-        is_stateful = bool(parameters.keys() & self.grammar_fields)
-        ignores_eos = "ignore_eos" in parameters
-        overflow_count, max_tokens = 0, completion.max_tokens
-        while True:
-            streamed = Delta([], "")
+        prompt_ids, output = completion.prompt_ids, _Output(completion, self._context_length)
+        if not prompt_ids or output.max_tokens < 1:
+            raise ServerError(
+                f"the prompt has {len(prompt_ids)} tokens: it needs at least one, and fewer than "
+                f"context_length={self._context_length}",
+                400,
+            )
+        grammar_names = self.grammar_fields.intersection(completion.parameters)
+        overflow_count = 0
+        while not output.is_finished:
             try:
-                batches = self._run_attempt(completion, streamed, is_stateful, confirm_identity)
-                token_count = len(completion.prompt_ids) + completion.max_tokens
-                async with self._context.reserve_tokens(token_count), contextlib.aclosing(batches):
-                    async for deltas in batches:
-                        yield deltas
+                token_count = len(prompt_ids) + completion.max_tokens
+                async with self._context.reserve_tokens(token_count), self._slots:
+                    for name in grammar_names:
+                        value = completion.parameters[name]
+                        await self.probes.check_grammar(prompt_ids, name, value)
+                    while not output.is_finished:
+                        batches = self._continue_output(output, bool(grammar_names))
+                        async with contextlib.aclosing(batches):
+                            async for deltas in batches:
+                                await confirm_identity()
+                                yield deltas
             except ServerError as error:
-                if _FULL_CONTEXT_MESSAGE in str(error) and completion.max_tokens < max_tokens:
-                    yield [Delta([], "", None, "length")]  # The output has filled the context.
-                    return
                 if OVERFLOW_MESSAGE not in str(error):
                     raise
-                properties = await self.client.get("/props", _Properties)
-                self._context.max_token_count = properties.default_generation_settings.n_ctx
+                self._context.max_token_count = self._context_length
                 overflow_count += 1
-                if overflow_count > _MAX_OVERFLOW_COUNT or (is_stateful and streamed.token_ids):
+                if overflow_count > _MAX_OVERFLOW_COUNT or (grammar_names and output.token_ids):
                     raise
-            token_ids, finish_reason = streamed.token_ids, streamed.finish_reason
-            if finish_reason == "stop" and ignores_eos and token_ids:
-                finish_reason = None
-            if len(token_ids) == completion.max_tokens:
-                finish_reason = finish_reason or "length"
-            if finish_reason:
-                yield [Delta([], "", None, finish_reason)]
-                return
-            completion = msgspec.structs.replace(
-                completion,
-                prompt_ids=completion.prompt_ids + token_ids,
-                max_tokens=completion.max_tokens - len(token_ids),
-                seed=derive_seed(completion.seed, len(token_ids)),
-            )
 
     async def read_vocabulary_size(self) -> int:
         (card,) = (await self.client.get("/v1/models", _ModelList)).data
         return card.meta.n_vocab
 
-    async def _run_attempt(
-        self,
-        completion: ServerRequest,
-        streamed: Delta,
-        is_stateful: bool,
-        confirm_identity: Callable[[], Awaitable[None]],
+    async def _continue_output(
+        self, output: _Output, has_grammar: bool
     ) -> AsyncGenerator[list[Delta], None]:
-        """Yield the tokens of one request to the server, and append them to `streamed`.
+        """Yield the tokens of one request to the server. A grammar's state ends with it."""
+        token_count = output.max_tokens - len(output.token_ids)
+        token_count = token_count if has_grammar else min(token_count, BATCH_TOKEN_COUNT)
+        body = _create_body(output, token_count)
+        task = asyncio.create_task(self.client.post("/completion", body, _Reply, has_timeout=False))
+        try:
+            while has_grammar and not task.done():
+                await asyncio.wait([task], timeout=PROGRESS_INTERVAL_SECONDS)
+                if not task.done() and await self._has_run_step():
+                    yield [Delta([], "", is_progress=True)]
+            reply = await task
+        finally:
+            await cancel_tasks({task})
+        if not (0 < len(reply.tokens) <= token_count and self._pieces.keys() >= {*reply.tokens}):
+            raise ServerError(f"the server returned {reply.tokens=!r:.200} for {token_count=}")
+        async for deltas in self._convert_reply(output, reply, has_grammar):
+            yield deltas
 
-        Recovering an omission needs a free slot. So a stateless request ends at the first one,
-        and a stateful one is read to its end before that.
-        """
-        pending_events: list[_Event] = []
-        for name in self.grammar_fields.intersection(completion.parameters):
-            await self.probes.check_grammar(
-                completion.prompt_ids, name, completion.parameters[name]
-            )
-        eos_texts = await self.probes.read_eos_texts(completion.prompt_ids)
-        # With its text, an EOS token inside a character gets an event, with the omitted bytes.
-        body = _create_body(completion) | {
-            "stream": True,
-            "preserved_tokens": [*eos_texts.values()],
-        }
-        stream = self.client.stream_events("/completion", body, _event_decoder, confirm_identity)
-        async with contextlib.aclosing(stream):
-            async for events in stream:
-                deltas = []
-                for event in events:
-                    event.remove_eos_text(eos_texts)
-                    if pending_events or event.error or event.count_omitted_tokens(streamed):
-                        pending_events.append(event)
-                    else:
-                        deltas.append(_append_event(streamed, event))
-                yield deltas
-                if pending_events and not (
-                    is_stateful or eos_texts.keys() & pending_events[0].tokens
-                ):
-                    del pending_events[1:]
-                    break
-        for index, event in enumerate(pending_events):
-            if event.error is not None:
-                raise create_stream_error(event.error)
-            deltas = []
-            if token_count := event.count_omitted_tokens(streamed):
-                if token_count < 0:
-                    raise ServerError(f"the server sent more than {event.tokens_predicted=} tokens")
-                context_ids = completion.prompt_ids + streamed.token_ids
-                bodies = _list_recovery_bodies(completion, streamed, event, is_stateful)
-                if event.stop:
-                    deltas = await self._omissions.recover_ending(
-                        completion, context_ids, token_count, event.stop_type, bodies
-                    )
-                    if not deltas and event.finish_reason != "length":
-                        raise GenerationFailedError(
-                            f"cannot identify the last {token_count=} omitted tokens"
-                        )
-                else:
-                    later_events = pending_events[index : index + _MAX_COMPARED_EVENT_COUNT]
-                    omission = Omission(
-                        token_count,
-                        event.tokens[0],
-                        event.get_bytes(),
-                        _list_consecutive_logprobs(later_events),
-                    )
-                    deltas = await self._omissions.recover_tokens(
-                        completion, context_ids, omission, bodies
-                    )
-                await confirm_identity()
-                streamed.token_ids += (token_id for delta in deltas for token_id in delta.token_ids)
-            yield [*deltas, _append_event(streamed, event)]
-        if streamed.finish_reason is None and (is_stateful or not pending_events):
-            raise ServerError("the stream ended without a finish_reason")
+    async def _has_run_step(self) -> bool:
+        """The thread that decodes answers this route, between two steps."""
+        try:
+            await self.client.get("/lora-adapters", list[_Adapter])
+        except ServerError:
+            return False  # The running request reports the failure.
+        return True
 
-
-def _list_consecutive_logprobs(events: list[_Event]) -> list[tuple[int, float]]:
-    """Return the token IDs and logprobs of `events`, up to the next omission."""
-    return [
-        (position.id, position.logprob)
-        for token_count, event in enumerate(events, events[0].tokens_predicted)
-        if event.tokens_predicted == token_count
-        for position in event.completion_probabilities
-    ]
-
-
-def _append_event(streamed: Delta, event: _Event) -> Delta:
-    streamed.token_ids += event.tokens
-    streamed.finish_reason = event.finish_reason if event.stop else None
-    logprobs = [candidate.logprob for candidate in event.completion_probabilities] or None
-    top_logprobs = [position.get_candidates() for position in event.completion_probabilities]
-    return Delta(event.tokens, event.content, logprobs, None, top_logprobs)
+    async def _convert_reply(
+        self, output: _Output, reply: _Reply, is_whole: bool
+    ) -> AsyncGenerator[list[Delta], None]:
+        """Append the tokens of `reply` to `output`. Each is yielded before a further request."""
+        completion, parameters = output.completion, output.completion.parameters
+        pieces = [self._pieces[token_id] for token_id in reply.tokens]
+        positions = _index_positions(reply, pieces)
+        deltas: list[Delta] = []
+        for index, token_id in enumerate(reply.tokens):
+            logprobs = positions[index].get_logprobs() if index in positions else {}
+            if completion.has_logprobs and not logprobs:
+                if deltas:
+                    yield deltas
+                deltas, context_ids = [], completion.prompt_ids + output.token_ids
+                logprobs = await self.probes.read_logprobs(context_ids, token_id)
+            is_last, finish_reason = index + 1 == len(reply.tokens), None
+            is_eos = is_last and reply.stop_type == "eos" and "ignore_eos" not in parameters
+            if is_eos or token_id in parameters.get("stop_token_ids", ()):
+                finish_reason = "stop"
+            elif (is_last and is_whole) or len(output.token_ids) + 1 == output.max_tokens:
+                finish_reason = "length"
+            deltas.append(delta := output.add_token(token_id, pieces[index], finish_reason))
+            if logprobs:
+                delta.logprobs = [logprobs[token_id]]
+                delta.top_logprobs = [
+                    select_top_logprobs(logprobs.items(), completion.top_logprob_count)
+                ]
+            if finish_reason:
+                break
+        yield deltas
