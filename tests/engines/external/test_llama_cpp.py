@@ -596,3 +596,9 @@ async def test_grammar_with_literal_braces_or_ordered_bounds_is_applied(tmp_path
     ]:
         sink = await complete_request(executor, [1], 64, **fields)
         assert sink.outcome == "stop" and re.fullmatch(expected_pattern, sink.text), fields
+
+
+def test_reasoning_has_each_name_that_a_template_may_read():
+    api, message = llama_cpp.LlamaCppApi(ServerClient("", 1)), {"reasoning": "a"}
+    (adapted,) = api.adapt_chat({"messages": [message]}, ends_with_reply=False)["messages"]
+    assert adapted == dict.fromkeys(["reasoning", "reasoning_content", "thinking"], "a")

@@ -205,6 +205,8 @@ class LlamaCppApi(ServerApi):
         for message in chat["messages"]:
             if "reasoning" in message:
                 message.setdefault("reasoning_content", message["reasoning"])
+            if "reasoning_content" in message:  # As in transformers, for templates with that name.
+                message["thinking"] = message["reasoning_content"]
         return super().adapt_chat(chat, ends_with_reply)
 
     def create_stop_fields(
