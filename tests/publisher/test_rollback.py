@@ -258,3 +258,22 @@ def test_request_id_of_another_operation_with_equal_content_is_refused(
         assert weightcast.roll_back_to(1, request_id="rollback").version == 3
         assert publish_step(publisher, 5).version == 5  # The refusal has fenced no publisher.
     assert len(json.loads(cluster.run_command("versions", "--json").stdout)) == 5
+
+
+def test_retry_returns_the_earlier_rollback_after_its_name_has_moved(start_cluster):
+    start_cluster(agent_count=0, gateway_count=0, origin_count=1)
+    with weightcast.Publisher() as publisher:
+        for step in (1, 2, 3):
+            publish_step(publisher, step)
+    weightcast.tag_version(1, "moved")
+    weightcast.tag_version(2, "removed")
+
+    def roll_back_to_each_name():
+        names = "latest", "moved", "removed"
+        results = [weightcast.roll_back_to(name, request_id=name) for name in names]
+        return [(result.version, result.rollback_version) for result in results]
+
+    assert roll_back_to_each_name() == [(4, 3), (5, 1), (6, 2)]
+    weightcast.tag_version(3, "moved", move=True)
+    weightcast.remove_tag("removed")
+    assert roll_back_to_each_name() == [(4, 3), (5, 1), (6, 2)]

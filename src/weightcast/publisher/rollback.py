@@ -56,10 +56,12 @@ async def commit_rollback(
     request.validate_arguments()
     async with OriginConnections(config, Role.PUBLISH) as origins:
         log = LogClient(origins)
-        target = await resolve_version(log, version, request.read_timeout_seconds)
         entry = await log.find_request(
             request.request_id, timeout_seconds=request.read_timeout_seconds
         )
+        if entry is not None and entry.rollback_version and isinstance(version, str):
+            version = entry.rollback_version  # The name may have moved since the first attempt.
+        target = await resolve_version(log, version, request.read_timeout_seconds)
         entry = entry or await _append_rollback(origins, log, target, request)
         check_retry_operation(entry, target.version)
         check_retry_digest(entry, target.digest)
