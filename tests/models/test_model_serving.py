@@ -85,6 +85,11 @@ async def test_each_request_runs_only_on_its_model(start_cluster):
         assert (await client.generate("a", model="twin")).weight_model == "twin"
         async with client.open_session() as own_session:
             assert (await client.generate("a", session=own_session)).weight_model == "reference"
+        async with client.open_session(model="twin") as session:
+            with pytest.raises(weightcast.InvalidRequestError, match="belongs to model 'twin'"):
+                await client.generate("a", session=session)
+            completion = await client.generate("a", session=session, model="twin")
+            assert completion.weight_model == "twin"
     with weightcast.LocalVersions(cluster.agents[0].data_directory, model="reference") as versions:
         versions.wait_for_version()
         with versions.pin_current_version() as pin:

@@ -207,7 +207,9 @@ class Client:
     ) -> AsyncIterator[SampleGroup]:
         pool = self._get_pool()
         session_id = session.session_id if isinstance(session, Session) else session
-        name = request.requested_model or ("" if session_id else await self._get_own_model())
+        name = request.requested_model
+        if not name and (session_id is None or self._config.model != DEFAULT_MODEL):
+            name = await self._get_own_model()
         model = await pool.resolve_model(name, session_id)
         request = replace(request, model=model)
         if request.has_unresolved_tags:
