@@ -191,6 +191,7 @@ async def _initialize(
     from weightcast.log.bootstrap import is_cluster_new
     from weightcast.log.driver import run_operation
     from weightcast.log.initialization import run_initialization
+    from weightcast.publisher.tag_commit import tag_base_of_head
     from weightcast.transport.persistent import OriginConnections
     from weightcast.transport.router import Role
 
@@ -217,4 +218,6 @@ async def _initialize(
         if settings.archive_url:
             await wait_for_claim(connections, timeout_seconds)
         await initialize_models(connections, timeout_seconds, report_wait)
+        for model in head_versions:  # A publish has released the bases of older versions.
+            await tag_base_of_head(config.select_model(model), timeout_seconds)
         return settings, is_restored or (settings == proposed and proposed.restored_version > 0)

@@ -30,6 +30,12 @@ def run_restore(
             metavar="NAME", help="Leave out a model that the backup has lost. Repeatable."
         ),
     ] = None,
+    drop_damaged_versions: Annotated[
+        bool,
+        typer.Option(
+            "--drop-damaged-versions", help="Give up the versions that the backup has lost."
+        ),
+    ] = False,
     origin_count: Annotated[
         int | None,
         typer.Option(min=1, help="The length of the new origin list.", show_default="unchanged"),
@@ -48,6 +54,7 @@ def run_restore(
             parse_head_versions(head_versions),
             origin_count,
             omit_model or (),
+            may_drop_versions=drop_damaged_versions,
         )
     )
     print(

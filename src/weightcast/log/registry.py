@@ -79,6 +79,10 @@ class Registry(msgspec.Struct, frozen=True, omit_defaults=True):
         return replace(self, previous_pin_seconds=0.0) if is_current else self
 
 
+def format_base_tag(model: str, base_version: int) -> str:
+    return f"adapter.{model}.{base_version}"
+
+
 def check_tag_name(name: object) -> None:
     is_valid = isinstance(name, str) and _TAG_NAME_PATTERN.fullmatch(name)
     if not is_valid or name == LATEST_VERSION_NAME:

@@ -23,8 +23,10 @@ from weightcast.archive.store import DELTAS_SUFFIX, PACK_SUFFIX, ArchiveStore
 from weightcast.catalog.operations import derive_cluster_id
 from weightcast.config import DEFAULT_MODEL, MODELS_DIRECTORY_NAME, get_model_directory
 from weightcast.errors import ConfigurationError, VersionUnavailableError, WeightcastError
+from weightcast.format.version_key import VersionReference
 from weightcast.log.entry import ClusterSettings, LogEntry
 from weightcast.log.messages import AcceptorState, RegistryState
+from weightcast.log.registry import format_base_tag
 from weightcast.log.restore_entry import (
     check_model_names,
     check_next_version,
@@ -53,8 +55,13 @@ async def restore_backup(
     head_versions: Mapping[str, int] | None = None,
     origin_count: int | None = None,
     omitted_models: Collection[str] = (),
+    *,
+    may_drop_versions: bool = False,
 ) -> RestoreResult:
-    """Serve one version of each model as `next_version`: that in `head_versions`, or its newest."""
+    """Serve one version of each model as `next_version`: that in `head_versions`, or its newest.
+
+    Without `may_drop_versions`, it refuses to lose a tagged version, or a damaged earlier one.
+    """
     source, target_directory = backup_directory.resolve(), data_directory.resolve()
     if source.is_relative_to(target_directory) or target_directory.is_relative_to(source):
         raise ConfigurationError(f"data directory {data_directory} overlaps the backup")
@@ -84,7 +91,7 @@ async def restore_backup(
             )
             directories = (get_model_directory(d, name) for d in (source, staging_directory))
             entries[name] = await _restore_log(
-                log, restored, head_versions.get(name), name, *directories
+                log, restored, head_versions.get(name), name, may_drop_versions, *directories
             )
             return restored
 
@@ -110,6 +117,12 @@ async def restore_backup(
                 "run `weightcast init` on empty directories, whose new cluster counts from "
                 "version 1"
             )
+        log.close()  # A base's log is opened again below, to read what has been saved.
+        for name in head_versions:  # A publish has released the bases of older versions.
+            if (entry := entries[name]) and (base := entry.base) and base.model in entries:
+                directory = get_model_directory(staging_directory, base.model)
+                with contextlib.closing(LogStorage(directory)) as base_log:
+                    _tag_base(base_log, directory, name, base)
     return RestoreResult(restored, entries)
 
 
@@ -130,6 +143,7 @@ async def _restore_log(
     restored: ClusterSettings,
     head_version: int | None,
     model: str,
+    may_drop_versions: bool,
     source: Path,
     directory: Path,
 ) -> LogEntry | None:
@@ -145,10 +159,13 @@ async def _restore_log(
     _copy_archive(source / ARCHIVE_DIRECTORY_NAME, archive_directory)
     if log.entries and (settings := log.acceptor.settings):
         head = log.entries[-1]
+        copied_ids = {path.stem for path in archive_directory.glob(f"*{PACK_SUFFIX}")}
         store = ArchiveStore(archive_directory, ArchiveSpace(None), on_corruption=lambda: None)
         with store.executor:
             await _remove_corrupt_packs(store)
             target = await _select_head(log, store, head_version, model)
+        if not may_drop_versions:
+            _check_no_version_is_lost(log, store, copied_ids, target.version)
         marks = read_marks(source / ARCHIVE_DIRECTORY_NAME)
         if marks.cluster_id == settings.cluster_id and marks.matches_log(head.version):
             # Without it, every version of a full archive would be protected again.
@@ -266,6 +283,48 @@ async def _remove_corrupt_packs(store: ArchiveStore) -> None:
     for update_id in list(store.packs):
         await scrub_pack(store, update_id, math.inf)
     await store.remove_packs([key for key in store.packs if not store.is_rebuildable(key)])
+
+
+def _list_update_ids(log: LogStorage) -> dict[int, str]:
+    """Return them by version, in ascending order."""
+    update_ids = {version: log.evicted.get_update_id(version) for version in log.evicted.versions}
+    return update_ids | {entry.version: entry.update_id for entry in log.entries}
+
+
+def _tag_base(log: LogStorage, directory: Path, adapter: str, base: VersionReference) -> None:
+    """Keep `base` archived for the head of `adapter`. `log` and `directory` are the base's."""
+    pack_name = f"{_list_update_ids(log).get(base.version)}{PACK_SUFFIX}"
+    is_archived = (directory / ARCHIVE_DIRECTORY_NAME / pack_name).exists()
+    if not is_archived or base.version in log.acceptor.revoked_versions:
+        raise VersionUnavailableError(
+            f"model {adapter}: the selected head needs version {base.version} of model "
+            f"{base.model}, which is revoked or not in the backup. Select another --head-version"
+        )
+    state = log.acceptor.registry
+    name = format_base_tag(adapter, base.version)
+    registry = state.chosen.registry.set_tag(name, base.version, may_move=True)
+    state = replace(state, chosen=replace(state.chosen, registry=registry))
+    log.save_state(replace(log.acceptor, registry=state), [])
+
+
+def _check_no_version_is_lost(
+    log: LogStorage, store: ArchiveStore, copied_ids: Collection[str], head_version: int
+) -> None:
+    """Another origin may have these versions intact. `--head-version` gives up the later ones."""
+    tagged_versions = {version for _, version in log.acceptor.registry.latest.registry.tags}
+    lost_versions = [
+        version
+        for version, update_id in _list_update_ids(log).items()
+        if update_id not in store.packs
+        and version not in log.acceptor.revoked_versions
+        and (version in tagged_versions or (update_id in copied_ids and version < head_version))
+    ]
+    if lost_versions:
+        raise VersionUnavailableError(
+            f"the backup has damaged or lost {len(lost_versions)} versions, beginning with "
+            f"{lost_versions[:10]}. Restore from another origin's directory, or pass "
+            "--drop-damaged-versions to give them up"
+        )
 
 
 async def _select_head(

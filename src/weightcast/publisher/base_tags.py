@@ -9,12 +9,12 @@ from weightcast.errors import WeightcastError
 from weightcast.format.version_key import VersionReference
 from weightcast.log.client import LogClient
 from weightcast.log.driver import run_operation
-from weightcast.log.registry import Registry
+from weightcast.log.registry import Registry, format_base_tag
 from weightcast.log.rounds import (
     read_from_majority,
 )
 from weightcast.publisher.request import PublishRequest
-from weightcast.publisher.tag_commit import format_base_tag, tag_base
+from weightcast.publisher.tag_commit import tag_base
 from weightcast.transport.persistent import OriginConnections
 
 logger = logging.getLogger(__name__)

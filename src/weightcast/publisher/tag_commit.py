@@ -20,6 +20,7 @@ from weightcast.log.registry import (
     Registry,
     check_tag_name,
     check_version_name,
+    format_base_tag,
 )
 from weightcast.publisher.object_storage import RETRY_DELAY_SECONDS
 from weightcast.publisher.request import PublishRequest
@@ -90,10 +91,6 @@ async def commit_tag(
     return entry.version
 
 
-def format_base_tag(model: str, base_version: int) -> str:
-    return f"adapter.{model}.{base_version}"
-
-
 async def tag_base(config: ClusterConfig, base: VersionReference, timeout_seconds: float) -> None:
     """`config` is the adapter's. Call it before and after the change that needs `base`.
 
@@ -105,6 +102,14 @@ async def tag_base(config: ClusterConfig, base: VersionReference, timeout_second
         await commit_tag(config.select_model(base.model), base.version, name, timeout_seconds)
     except VersionUnavailableError as error:
         raise VersionUnavailableError(f"cannot use base={base[:2]}: {error}") from error
+
+
+async def tag_base_of_head(config: ClusterConfig, timeout_seconds: float) -> None:
+    """It changes nothing unless the model of `config` is an adapter."""
+    async with OriginConnections(config, Role.PUBLISH) as origins:
+        head = await LogClient(origins).read_head(timeout_seconds=timeout_seconds)
+    if head is not None and head.base is not None:
+        await tag_base(config, head.base, timeout_seconds)
 
 
 async def hold_upload(
