@@ -1,6 +1,7 @@
 """Tags and `keep_every` keep versions, on the origins' disks and on storage."""
 
 import asyncio
+import itertools
 import json
 
 import numpy as np
@@ -61,12 +62,13 @@ def assert_fetches(cluster, directory, name, expected, *options):
     assert np.array_equal(load_file(path)["weight"], expected["weight"])
 
 
-def wait_until_dropped(cluster, directory, version):
-    def is_dropped():
-        result = cluster.run_command("fetch", str(version), directory / "probe", "--overwrite")
-        return "no longer archived" in result.stderr
+def is_dropped(cluster, directory, version):
+    result = cluster.run_command("fetch", str(version), directory / "probe", "--overwrite")
+    return "no longer archived" in result.stderr
 
-    wait_until(is_dropped)
+
+def wait_until_dropped(cluster, directory, version):
+    wait_until(lambda: is_dropped(cluster, directory, version))
 
 
 @pytest.mark.parametrize("has_url", [False, True])
@@ -182,22 +184,30 @@ def test_tag_that_is_paused_until_its_version_is_dropped_changes_nothing(
     cluster = start_origins(start_cluster, f"file://{tmp_path}/archive" if has_url else None)
     publish_versions([1, 2])
     weightcast.tag_version(1, "best")
-    hold_count = 0
+    hold_count, versions = 0, itertools.count(3)
 
-    def publish_until_dropped(versions, dropped_version):
-        publish_versions(versions)
-        wait_until_dropped(cluster, tmp_path, dropped_version)
+    def publish_until_dropped(dropped_version=None):
+        """By default, the first that it publishes. An origin drops one only to store another."""
+        batch = list(itertools.islice(versions, 15))
+        publish_versions(batch)
+
+        def is_dropped_before_next_publish():
+            if not (result := is_dropped(cluster, tmp_path, dropped_version or batch[0])):
+                publish_versions([next(versions)])
+            return result
+
+        wait_until(is_dropped_before_next_publish)
 
     async def hold_with_pauses(*arguments):
         nonlocal hold_count
         hold_count += 1
         if hold_count == 2:
-            await asyncio.to_thread(publish_until_dropped, range(33, 48), 33)
+            await asyncio.to_thread(publish_until_dropped)
         await hold_upload(*arguments)
         if hold_count == 1:
-            await asyncio.to_thread(publish_versions, range(3, 18))
+            await asyncio.to_thread(publish_versions, itertools.islice(versions, 15))
             await asyncio.sleep(PIN_REPORT_LIFETIME_SECONDS)
-            await asyncio.to_thread(publish_until_dropped, range(18, 33), 2)
+            await asyncio.to_thread(publish_until_dropped, 2)
 
     monkeypatch.setattr("weightcast.publisher.tag_commit.hold_upload", hold_with_pauses)
     with pytest.raises(weightcast.VersionUnavailableError, match="2 is no longer archived"):
