@@ -16,8 +16,8 @@ _VARIANT_SETTING = re.compile(
     r"alora_invocation_tokens|ensure_weight_tying|layer_replication|lora_bias"
     r"|use_(?!rslora$).*|(?!(eva|lora_ga|megatron|runtime)_config$).*_config"
 )
-# Others, such as PiSSA, also change the base model when PEFT loads the adapter.
-_PLAIN_INITIALIZATIONS = ("true", "false", "gaussian", "eva", "orthogonal", "mica", "lora_ga")
+# Others, such as PiSSA and LoRA-GA, also change the learner's base model.
+_PLAIN_INITIALIZATIONS = ("true", "false", "gaussian", "eva", "orthogonal", "mica")
 # PEFT names the factors of fused experts by their container, and its patterns by the parameter.
 _EXPERT_PARAMETERS = {"experts.base_layer": "experts.gate_up_proj", "experts": "experts.down_proj"}
 _FUSED_EXPERTS = re.compile(r"\bexperts(\.base_layer)?$")
