@@ -1,5 +1,7 @@
 """A restore loses no version without a declaration, and keeps the base of an adapter's head."""
 
+import shutil
+
 import pytest
 
 import weightcast
@@ -71,3 +73,17 @@ def test_restore_refuses_a_selected_head_whose_base_is_gone(start_cluster, tmp_p
     (backup / "archive" / pack_path.name).unlink()
     result = run_restore(cluster, backup, tmp_path / "refused", "--head-version=math=1")
     assert result.returncode == 1 and "needs version 1 of model default" in result.stderr, result
+
+
+def test_init_refuses_a_lost_majority_if_only_a_named_model_has_versions(start_cluster, tmp_path):
+    cluster = start_cluster(**ORIGINS_ONLY)
+    AdapterRun(tmp_path).publish_base("policy")
+    assert cluster.run_command("sync", cluster.origins[2].address).returncode == 0
+    for origin in cluster.origins[:2]:
+        origin.kill()
+    for origin in cluster.origins[:2]:
+        shutil.rmtree(origin.data_directory)
+        origin.start()
+    result = cluster.run_command("init")
+    assert result.returncode == 1, result
+    assert "error: 2 of 3 origins have lost their log" in result.stderr  # Not of a named model.

@@ -21,9 +21,8 @@ def _get_min_head_version(settings: ClusterSettings) -> int:
 def has_been_used(state: ReplicaState) -> bool:
     settings = state.acceptor.settings
     is_restored = settings is not None and _get_min_head_version(settings)
-    return bool(
-        state.acceptor.epoch or state.page.head_version or is_restored or state.is_disk_copied
-    )
+    has_log = state.acceptor.epoch or state.page.head_version or state.acceptor.models
+    return bool(has_log or is_restored or state.is_disk_copied)
 
 
 def describe_lost_disks(settings: ClusterSettings, states: Collection[ReplicaState]) -> str:
