@@ -14,6 +14,7 @@ from tests.support.cluster import wait_until
 from weightcast.archive.messages import ArchiveState, ReadArchiveState
 from weightcast.config import MIB
 from weightcast.errors import InvalidWeightsError
+from weightcast.publisher.log_writer import LogWriter
 from weightcast.tensors.adapter_fit import check_adapter_fit
 from weightcast.transport.persistent import OriginConnections
 from weightcast.transport.router import Role
@@ -70,6 +71,7 @@ def test_an_adapter_that_no_engine_applies_does_not_become_the_head(cluster, tmp
         for settings, tensors, message in [
             ({"use_dora": True}, {}, "use_dora"),
             ({"init_lora_weights": "pissa"}, {}, "init_lora_weights='pissa'"),
+            ({"init_lora_weights": "lora_ga"}, {}, "init_lora_weights='lora_ga'"),
             ({"r": 4}, {}, "q_proj has rank 8, but adapter_config.json has rank=4"),
             ({"rank_pattern": {"(": 4}}, {}, "adapter_config.json is invalid"),
             ({}, {f"{prefix}.lm_head.weight": weight}, "lm_head.weight: .*modules_to_save"),
@@ -127,6 +129,28 @@ def test_a_base_is_released_once_no_usable_version_names_it(cluster, tmp_path):
     weightcast.revoke_version(2)
     with pytest.raises(weightcast.VersionUnavailableError, match=r"base.*revoked"):
         weightcast.roll_back_to(2, model="math")
+
+
+def test_a_fenced_publisher_releases_no_base_of_its_successor(cluster, tmp_path, monkeypatch):
+    run, commit = AdapterRun(tmp_path), LogWriter.commit
+    for _ in range(3):
+        run.publish_base()
+
+    def publish_while_fenced():
+        with pytest.raises(weightcast.PublisherFencedError):
+            old_publisher.publish(run.save_adapter(), base=("default", 3))
+        assert "adapter.math.2" not in weightcast.list_tags()
+
+    async def commit_after_fenced_publish(*arguments):
+        monkeypatch.setattr(LogWriter, "commit", commit)
+        await asyncio.to_thread(publish_while_fenced)
+        return await commit(*arguments)
+
+    with weightcast.Publisher(model="math") as old_publisher:
+        old_publisher.publish(run.save_adapter(), base=("default", 1))
+        monkeypatch.setattr(LogWriter, "commit", commit_after_fenced_publish)
+        assert run.publish_adapter("math", ("default", 2)).version == 2
+    assert weightcast.list_tags()["adapter.math.2"] == 2
 
 
 def test_a_rollback_that_fails_after_its_commit_can_be_retried(cluster, tmp_path):

@@ -13,7 +13,8 @@ from weightcast.format.model_files import ADAPTER_CONFIGURATION_NAME, ADAPTER_ST
 from weightcast.format.safetensors import SAFETENSORS_SUFFIX, Schema
 from weightcast.format.version_key import VersionReference
 from weightcast.log.client import LogClient
-from weightcast.publisher.base_tags import hold_base
+from weightcast.log.entry import LogEntry
+from weightcast.publisher.base_tags import confirm_base, hold_base
 from weightcast.publisher.request import PublishRequest
 from weightcast.publisher.snapshot import Snapshot
 from weightcast.tensors.adapter_fit import check_adapter_fit, check_plain_lora
@@ -73,6 +74,11 @@ class AdapterBases:
         """Keep the resolved base, if any, in the archive. `origins` are the adapter's."""
         if self._log is not None and request.resolved_base is not None:
             await hold_base(origins, self._log, request.resolved_base, request)
+
+    async def confirm_base(self, entry: LogEntry, request: PublishRequest) -> None:
+        """Keep the base of the committed `entry` in the archive."""
+        assert self._log is not None, f"the base of {entry=} was not resolved"
+        await confirm_base(self._config, self._log, entry, request)
 
     def close(self) -> None:
         if self._origins is not None:

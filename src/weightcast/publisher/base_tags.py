@@ -1,14 +1,18 @@
 """The tags that keep the base versions of an adapter in their model's archive."""
 
+import contextlib
 import logging
+from collections.abc import Iterator
 
 from msgspec.structs import replace
 
 from weightcast.archive.messages import ArchiveState, ReadArchiveState
-from weightcast.errors import WeightcastError
+from weightcast.config import ClusterConfig
+from weightcast.errors import PublishOutcomeUnknownError, VersionUnavailableError, WeightcastError
 from weightcast.format.version_key import VersionReference
 from weightcast.log.client import LogClient
 from weightcast.log.driver import run_operation
+from weightcast.log.entry import LogEntry
 from weightcast.log.registry import Registry, format_base_tag
 from weightcast.log.rounds import (
     read_from_majority,
@@ -25,9 +29,7 @@ async def hold_base(
 ) -> None:
     """Call it before the commit. `origins` are the adapter's. A new tag replaces unneeded ones."""
     model = origins.config.model
-    name = format_base_tag(model, base.version)
-    registry = await base_log.read_registry(name, timeout_seconds=request.read_timeout_seconds)
-    if (name, base.version) in registry.tags:
+    if await _is_tagged(model, base_log, base, request):
         return
     try:
         needed_bases = {base, *await _list_needed_bases(origins, request)}
@@ -47,6 +49,37 @@ async def hold_base(
     except WeightcastError as error:
         logger.warning("cannot release earlier bases: model=%s error=%r", model, str(error))
     await tag_base(origins.config, base, request.remaining_seconds)
+
+
+async def confirm_base(
+    config: ClusterConfig, base_log: LogClient, entry: LogEntry, request: PublishRequest
+) -> None:
+    """Call it after the commit. Until then, another publisher's `hold_base` can remove the tag."""
+    with convert_errors_after_commit(entry):
+        if entry.base and not await _is_tagged(config.model, base_log, entry.base, request):
+            await tag_base(config, entry.base, request.read_timeout_seconds)
+
+
+@contextlib.contextmanager
+def convert_errors_after_commit(entry: LogEntry) -> Iterator[None]:
+    """The block tags the base of `entry`, which is published."""
+    try:
+        yield
+    except VersionUnavailableError as error:  # No retry brings the base back.
+        logger.warning("base not tagged: version=%d error=%r", entry.version, str(error))
+    except WeightcastError as error:  # Any other class would mean that nothing is published.
+        raise PublishOutcomeUnknownError(
+            f"version {entry.version} is published, but the tag of its base is unconfirmed "
+            f"({error}): retry with request_id={entry.request_id}"
+        ) from error
+
+
+async def _is_tagged(
+    model: str, base_log: LogClient, base: VersionReference, request: PublishRequest
+) -> bool:
+    name = format_base_tag(model, base.version)
+    registry = await base_log.read_registry(name, timeout_seconds=request.read_timeout_seconds)
+    return (name, base.version) in registry.tags
 
 
 async def _list_needed_bases(

@@ -1,7 +1,6 @@
 """Appends an entry that names an earlier version's upload, without taking a publisher epoch."""
 
 import contextlib
-import logging
 from collections.abc import Sequence
 
 from weightcast.archive.access import resolve_version
@@ -10,14 +9,13 @@ from weightcast.errors import (
     HeadChangedError,
     OperationTimeoutError,
     PublisherFencedError,
-    PublishOutcomeUnknownError,
     SchemaChangeError,
     VersionUnavailableError,
-    WeightcastError,
 )
 from weightcast.log.client import LogClient
 from weightcast.log.entry import LogEntry
 from weightcast.log.registry import check_version_name
+from weightcast.publisher.base_tags import convert_errors_after_commit
 from weightcast.publisher.log_writer import check_retry_digest, check_retry_operation
 from weightcast.publisher.object_storage import ObjectStorage
 from weightcast.publisher.request import PublishedVersion, PublishRequest
@@ -25,8 +23,6 @@ from weightcast.publisher.tag_commit import hold_upload, tag_base
 from weightcast.system.loop_thread import run_blocking
 from weightcast.transport.persistent import OriginConnections
 from weightcast.transport.router import Role
-
-logger = logging.getLogger(__name__)
 
 
 def roll_back_to(
@@ -67,16 +63,9 @@ async def commit_rollback(
         check_retry_digest(entry, target.digest)
         if archive_url := (await log.read_settings()).archive_url:
             await ObjectStorage(archive_url, origins).archive_entry(entry, request)
-        try:
-            if entry.base is not None:
+        if entry.base is not None:
+            with convert_errors_after_commit(entry):
                 await tag_base(config, entry.base, request.read_timeout_seconds)
-        except VersionUnavailableError as error:  # No retry brings the base back.
-            logger.warning("base not tagged: version=%d error=%r", entry.version, str(error))
-        except WeightcastError as error:  # Any other class would mean that nothing is published.
-            raise PublishOutcomeUnknownError(
-                f"version {entry.version} is published, but the tag of its base is unconfirmed "
-                f"({error}): retry with request_id={entry.request_id}"
-            ) from error
         return entry
 
 

@@ -398,6 +398,8 @@ class PublishSession:
                 if storage:
                     self._loop.run(storage.archive_entry(entry, request))
                     request.end_phase("archive_entry")
+                if request.resolved_base is not None:
+                    self._loop.run(self._adapter_bases.confirm_base(entry, request))
             results.append(_CommitResult(entry, need))
             return results[-1]
 
