@@ -150,6 +150,9 @@ def test_origins_that_lost_their_logs_take_the_entries_from_the_archive(start_ar
         shutil.rmtree(origin.data_directory)
     for origin in archive.origins:
         origin.start()
+    refused = archive.cluster.run_command("init", "--accept-data-loss", "--lease-seconds=7")
+    assert "already initialized with lease_seconds=1" in refused.stderr
+    assert "2 of 3 origins have lost their log" in archive.cluster.run_command("init").stderr
     assert archive.cluster.run_command("init", "--accept-data-loss").returncode == 0
     archive.publish_sparse()
     assert list(archive.weights) == [1, 2, 3, 4]

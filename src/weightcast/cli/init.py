@@ -4,6 +4,8 @@ import math
 import secrets
 import sys
 import time
+from collections.abc import Callable
+from functools import partial
 from typing import TYPE_CHECKING, Annotated
 
 import typer
@@ -121,9 +123,32 @@ def run_init(
         restored_version=next_version or 0,
         keep_every=keep_every or 0,
     )
+    check_options = partial(_check_options, given, archive_url, next_version)
     settings, is_restored = uvloop.run(
-        _initialize(config, proposed, head_versions, accept_data_loss, timeout_seconds)
+        _initialize(
+            config, proposed, check_options, head_versions, accept_data_loss, timeout_seconds
+        )
     )
+    is_new = settings.cluster_id == proposed.cluster_id
+    if archive_url and is_new and (max_pin_seconds or keep_every is not None):
+        uvloop.run(_override_settings(config, max_pin_seconds, keep_every, timeout_seconds))
+    outcome = "Initialized" if is_new else "Already initialized"
+    print(
+        f"{'Restored' if is_restored else outcome}: "
+        f"cluster_id={settings.cluster_id} origin_count={settings.origin_count} "
+        f"lease_seconds={settings.lease_seconds:g} max_pin_seconds={settings.max_pin_seconds:g} "
+        f"min_lease_seconds={settings.min_lease_seconds:g}"
+        + (f" archive_url={settings.archive_url}" if settings.archive_url else "")
+    )
+
+
+def _check_options(
+    given: dict[str, float | None],
+    archive_url: str | None,
+    next_version: int | None,
+    settings: "ClusterSettings",
+) -> None:
+    """Raise ConfigurationError if an option that is not None differs from `settings`."""
     if next_version not in (None, settings.restored_version):
         raise ConfigurationError(
             f"{next_version=} was not applied, because the origins already belong to a cluster: "
@@ -143,17 +168,6 @@ def run_init(
             f"the cluster already keeps its archive on {location}, "
             f"which cannot be changed to {archive_url}"
         )
-    is_new = settings.cluster_id == proposed.cluster_id
-    if archive_url and is_new and (max_pin_seconds or keep_every is not None):
-        uvloop.run(_override_settings(config, max_pin_seconds, keep_every, timeout_seconds))
-    outcome = "Initialized" if is_new else "Already initialized"
-    print(
-        f"{'Restored' if is_restored else outcome}: "
-        f"cluster_id={settings.cluster_id} origin_count={settings.origin_count} "
-        f"lease_seconds={settings.lease_seconds:g} max_pin_seconds={settings.max_pin_seconds:g} "
-        f"min_lease_seconds={settings.min_lease_seconds:g}"
-        + (f" archive_url={settings.archive_url}" if settings.archive_url else "")
-    )
 
 
 async def _override_settings(
@@ -181,6 +195,7 @@ async def _override_settings(
 async def _initialize(
     config: ClusterConfig,
     proposed: "ClusterSettings",
+    check_options: Callable[["ClusterSettings"], None],
     head_versions: dict[str, int],
     accept_data_loss: bool,
     timeout_seconds: float,
@@ -188,7 +203,7 @@ async def _initialize(
     """Return the settings, and whether a restore was completed."""
     from weightcast.archive.objects.setup import declare_restore, prepare_storage, wait_for_claim
     from weightcast.catalog.initialization import initialize_models
-    from weightcast.log.bootstrap import is_cluster_new
+    from weightcast.log.bootstrap import read_stored_settings
     from weightcast.log.driver import run_operation
     from weightcast.log.initialization import run_initialization
     from weightcast.publisher.tag_commit import tag_base_of_head
@@ -205,9 +220,12 @@ async def _initialize(
 
     async with OriginConnections(config, Role.PUBLISH) as connections:
         description = "initialize the cluster"
-        if bool(proposed.archive_url) and await run_operation(
-            connections, is_cluster_new(len(connections)), description, timeout_seconds, report_wait
+        read = read_stored_settings(len(connections))
+        if stored := await run_operation(
+            connections, read, description, timeout_seconds, report_wait
         ):
+            check_options(stored)
+        elif proposed.archive_url:
             proposed = await prepare_storage(connections, proposed, timeout_seconds)
             if proposed.restored_version:
                 origin = next(iter(connections))
@@ -215,6 +233,7 @@ async def _initialize(
         settings, is_restored = await run_initialization(
             connections, proposed, accept_data_loss, timeout_seconds, report_wait
         )
+        check_options(settings)  # A concurrent command may have created the cluster.
         if settings.archive_url:
             await wait_for_claim(connections, timeout_seconds)
         await initialize_models(connections, timeout_seconds, report_wait)

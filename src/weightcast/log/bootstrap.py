@@ -63,10 +63,9 @@ def complete_model(origin_count: int) -> Operation[None]:
     yield from initialize_cluster(settings, restored=settings)
 
 
-def is_cluster_new(origin_count: int) -> Operation[bool]:
-    """Wait for every origin, and return whether none has settings."""
-    states = yield from _read_all_states(origin_count)
-    return all(state.acceptor.settings is None for state in states.values())
+def read_stored_settings(origin_count: int) -> Operation[ClusterSettings | None]:
+    """Wait for every origin, and return None if none has settings."""
+    return _find_only_settings((yield from _read_all_states(origin_count)))
 
 
 def _initialize_replica(index: int, settings: ClusterSettings) -> Operation[ClusterSettings]:
