@@ -33,3 +33,10 @@ async def test_files_of_other_programs_do_not_shrink_the_archive(start_cluster, 
         await retention.apply_removals(await retention.plan_removals())
 
     assert len(archive.list_objects("indexes")) == VERSION_COUNT - 1  # The next version fits.
+
+
+def test_full_directory_keeps_the_space_for_the_next_upload_within_the_limit():
+    retention = ObjectRetention(Mock(), Mock(), PinHorizon(), None, "token", AsyncMock())
+    for free_bytes in (1000, 0):
+        retention._update_default_limit(version_size=10, used_bytes=100, free_bytes=free_bytes)
+    assert retention._limit_bytes == 110

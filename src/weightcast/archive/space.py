@@ -17,7 +17,7 @@ class _Store(Protocol):
     drop_history: Callable[[int], Coroutine[Any, Any, None]] | None
 
     @property
-    def available_bytes(self) -> int: ...
+    def nominal_available_bytes(self) -> int: ...
 
 
 class ArchiveSpace:
@@ -27,13 +27,13 @@ class ArchiveSpace:
         self.configured_limit_bytes = configured_limit_bytes
         self.limit_bytes = configured_limit_bytes or 0
         self.used_bytes = 0  # Includes partial packs.
-        self.peak_bytes = 0  # The most that they have held within the limit.
+        self.peak_bytes = 0  # The most that they have held or reserved within the limit.
         self.capacity_bytes = 0
         self.removed_pack_count = 0
         self.unlimited_writers: tuple[PackWriter, ...] = ()  # Their bytes count once they close.
         self.lock = threading.Lock()  # For changes of `used_bytes`, here and in a store.
         self._stores: dict[Path, _Store] = {}
-        self._disk_bytes = 0
+        self._max_peak_bytes = 0  # The most that this file system allows.
 
     @property
     def counted_bytes(self) -> int:
@@ -53,15 +53,20 @@ class ArchiveSpace:
 
     def restore_peak(self, peak_bytes: int) -> None:
         """Adopt the `peak_bytes` of an earlier process, which may have had a larger disk."""
-        max_bytes = self._disk_bytes // (2 if self.configured_limit_bytes is None else 1)
-        self.peak_bytes = max(self.peak_bytes, min(peak_bytes, max_bytes))
+        self.peak_bytes = max(self.peak_bytes, min(peak_bytes, self._max_peak_bytes))
+
+    def record_reservation(self, byte_count: int) -> None:
+        """Count the free space for the next upload in `peak_bytes`, as far as it exists."""
+        reserved_bytes = min(self.counted_bytes + byte_count, self.limit_bytes, self.capacity_bytes)
+        self.peak_bytes = max(self.peak_bytes, reserved_bytes)
 
     def update_capacity(self, total_bytes: int, _used_bytes: int, free_bytes: int) -> None:
         reserve_bytes = min(MAX_FREE_SPACE_RESERVE_BYTES, total_bytes // 16)
-        self._disk_bytes = total_bytes - reserve_bytes
+        self._max_peak_bytes = total_bytes - reserve_bytes
         self.capacity_bytes = self.used_bytes + free_bytes - reserve_bytes
         self.peak_bytes = max(self.peak_bytes, min(self.used_bytes, self.limit_bytes))
         if self.configured_limit_bytes is None:
+            self._max_peak_bytes = total_bytes // 2
             # The archive grows only while it is smaller than the free space, so origins that share
             # a file system cannot fill it. What other programs write later does not shrink it.
             self.limit_bytes = max(self.peak_bytes, (self.used_bytes + free_bytes) // 2)
@@ -70,8 +75,8 @@ class ArchiveSpace:
         self, store: _Store, required_bytes: int, min_store_bytes: int = 0
     ) -> None:
         """Drop old versions of the stores above `min_store_bytes`, the largest first."""
-        if store.available_bytes < required_bytes:
+        if store.nominal_available_bytes < required_bytes:
             for other in sorted(self._stores.values(), key=lambda item: -item.used_bytes):
-                is_needed = store.available_bytes < required_bytes and other is not store
+                is_needed = store.nominal_available_bytes < required_bytes and other is not store
                 if is_needed and other.drop_history and other.used_bytes > min_store_bytes:
                     await other.drop_history(required_bytes)

@@ -84,7 +84,6 @@ class ArchiveRefill:
         self._recent_heads: deque[tuple[float, int]] = deque()  # Boot time, and version.
         self._head_version = 0
         log.add_head_callback(self._record_head)
-        retention.on_full_disk = self._handle_full_disk
         progress.on_peer_return = self._handle_peer_return
 
     def _record_head(self) -> None:
@@ -99,11 +98,6 @@ class ArchiveRefill:
     def handle_corruption(self) -> None:
         self._complete_versions = range(0)
         self.wakeup.set()
-
-    def _handle_full_disk(self) -> None:
-        self._recent_heads.clear()
-        self._complete_versions = range(0)
-        self._history_retry_seconds = get_boot_seconds() + FULL_DISK_RETRY_SECONDS
 
     def _handle_peer_return(self) -> None:
         """The peer may hold what no other had."""

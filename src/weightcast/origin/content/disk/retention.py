@@ -27,9 +27,7 @@ class ArchiveRetention:
         get_upload_ids: Callable[[], Collection[str]],
     ) -> None:
         self.horizon = tracker.horizon
-        # Earlier versions do not fit within the limit. Those that a full disk displaces do.
-        self.first_fitting_version = 1
-        self.on_full_disk: Callable[[], None] = lambda: None  # It has displaced versions.
+        self.first_fitting_version = 1  # Earlier versions do not fit within the limit.
         self.publisher_head_version = 0  # When the latest upload began.
         self._fitting_limit_bytes = 0  # The limit at which `first_fitting_version` was set.
         self._log = log
@@ -90,7 +88,10 @@ class ArchiveRetention:
             self._proposed[entry.update_id] = entry, get_boot_seconds()
 
     async def free_space(self, required_bytes: int) -> None:
-        """Drop unnamed packs, then the oldest versions, until `required_bytes` fit or none may."""
+        """Drop unnamed packs, then the oldest versions, until `required_bytes` fit or none may.
+
+        No version is dropped for space that other programs have taken from the archive.
+        """
         store = self._store
         await self._wait_for_pins(required_bytes)
         await store.space.free_other_stores(store, required_bytes, store.used_bytes)
@@ -98,6 +99,9 @@ class ArchiveRetention:
             await self.drop_old_versions(required_bytes)  # An unknown entry may name any pack.
         elif self._store.available_bytes < required_bytes:
             await self._store.measure_capacity()
+            unnamed_ids = [key for key in store.packs if not self.get_version(key)]
+            excess_bytes = required_bytes - store.available_bytes
+            await self._drop_packs(self._select_packs(unnamed_ids, excess_bytes))
             await self._drop_oldest_packs(self._store.packs, required_bytes)
         await store.space.free_other_stores(store, required_bytes)
 
@@ -111,7 +115,7 @@ class ArchiveRetention:
         await self._drop_history(required_bytes)
 
     async def _drop_history(self, required_bytes: int) -> None:
-        if self._store.available_bytes < required_bytes:
+        if self._store.nominal_available_bytes < required_bytes:
             await self._store.measure_capacity()
             await self._drop_oldest_packs(
                 filter(self.get_version, self._store.packs), required_bytes
@@ -136,7 +140,7 @@ class ArchiveRetention:
         remaining_bytes = required_bytes - sum(store.packs[item].size for item in droppable_ids)
         if store.available_bytes >= remaining_bytes:
             await self._drop_oldest_packs(droppable_ids, required_bytes)
-            return True
+            return store.available_bytes >= required_bytes
         if store.nominal_available_bytes < remaining_bytes:
             self._exclude_versions(version)
         return False
@@ -171,7 +175,9 @@ class ArchiveRetention:
         """An unnamed pack becomes the next version, or yields to the next upload."""
         packs = self._store.packs
         unnamed_ids = [key for key in packs.keys() - self._versions if not self.get_version(key)]
-        await self.drop_old_versions(self.get_head_size() - sum(packs[i].size for i in unnamed_ids))
+        required_bytes = self.get_head_size() - sum(packs[i].size for i in unnamed_ids)
+        self._store.space.record_reservation(required_bytes)
+        await self.drop_old_versions(required_bytes)
 
     def get_head_size(self) -> int:
         pack = self._store.packs.get(self._log.head.update_id) if self._log.head else None
@@ -208,13 +214,10 @@ class ArchiveRetention:
         self._fitting_limit_bytes = self._store.nominal_limit_bytes
 
     async def _drop_oldest_packs(self, candidates: Iterable[str], required_bytes: int) -> None:
-        store, candidates = self._store, list(candidates)
-        dropped = self._select_packs(candidates, required_bytes - store.available_bytes)
-        over_limit = self._select_packs(candidates, required_bytes - store.nominal_available_bytes)
-        if last_version := max((self.get_version(item) or 0 for item in over_limit), default=0):
+        excess_bytes = required_bytes - self._store.nominal_available_bytes
+        dropped = self._select_packs(list(candidates), excess_bytes)
+        if last_version := max((self.get_version(item) or 0 for item in dropped), default=0):
             self._exclude_versions(last_version)
-        if len(dropped) > len(over_limit):
-            self.on_full_disk()
         await self._drop_packs(dropped)
 
     def _select_packs(self, candidates: Iterable[str], excess_bytes: int) -> list[str]:

@@ -266,8 +266,9 @@ class ObjectRetention:
         limit_bytes = max(MIN_DEFAULT_LIMIT_BYTES, DEFAULT_LIMIT_COPY_COUNT * version_size)
         if free_bytes is not None:
             # Protected versions may exceed the limit, which must not raise it.
+            reserved_bytes = used_bytes + min(version_size, free_bytes)  # With the next upload.
             self._peak_bytes = max(
-                self._peak_bytes or used_bytes, min(used_bytes, self._limit_bytes)
+                self._peak_bytes or used_bytes, min(reserved_bytes, self._limit_bytes)
             )
             limit_bytes = min(limit_bytes, max(self._peak_bytes, (used_bytes + free_bytes) // 2))
         self._limit_bytes = limit_bytes
