@@ -1,6 +1,7 @@
 """The objects under an archive URL. No other module calls the storage library."""
 
 import contextlib
+import itertools
 import logging
 import os
 import re
@@ -8,7 +9,7 @@ import secrets
 import shutil
 import time
 from collections.abc import Callable, Iterator, Sequence
-from datetime import timedelta
+from datetime import UTC, datetime, timedelta
 from functools import cached_property, partial
 from pathlib import Path
 from typing import TYPE_CHECKING, TypeVar, cast
@@ -67,6 +68,9 @@ _DAMAGE_CAUSE = re.compile(
     r"status code: 500|SlowDownRead|response body error|Input/output error|Bad message"
     r"|Structure needs cleaning"
 )
+# A missing bucket and a proxy without a route also answer 404, but without these error codes.
+_MISSING_OBJECT_CAUSE = re.compile(r"NoSuchKey|BlobNotFound")
+_TEMPORARY_NAME = re.compile(r".*#[0-9]+")
 _RANGE_CAUSE = re.compile(r"status code: 416|Requested range was invalid")
 
 
@@ -123,6 +127,42 @@ def _inherit_owner(root: Path, names: Sequence[str]) -> None:
             stack.callback(os.close, descriptor)
             if os.fstat(descriptor).st_uid != owner.st_uid:
                 os.fchown(descriptor, owner.st_uid, owner.st_gid)
+
+
+@contextlib.contextmanager
+def _suppress_missing_object() -> Iterator[None]:
+    try:
+        yield
+    except FileNotFoundError as error:
+        if "status code: 404" in str(error) and not _MISSING_OBJECT_CAUSE.search(str(error)):
+            raise
+
+
+def _scan_directory(path: Path) -> list[os.DirEntry[str]]:
+    with contextlib.suppress(FileNotFoundError, NotADirectoryError), os.scandir(path) as entries:
+        return list(entries)
+    return []
+
+
+def _list_files(directory: Path, prefix: str, offset: str) -> Iterator["ObjectMeta"]:
+    """Yield the files under `prefix` with a path above `offset`, or raise OSError.
+
+    The library's listing omits a file whose `stat` fails.
+    """
+    for entry in _scan_directory(directory / prefix):
+        path = f"{prefix}/{entry.name}"
+        with contextlib.suppress(FileNotFoundError):  # It was removed after the scan.
+            if entry.is_dir():
+                yield from _list_files(directory, path, offset)
+            elif path > offset and not _TEMPORARY_NAME.fullmatch(entry.name):
+                status = entry.stat()
+                yield {
+                    "path": path,
+                    "size": status.st_size,
+                    "last_modified": datetime.fromtimestamp(status.st_mtime, UTC),
+                    "e_tag": None,
+                    "version": None,
+                }
 
 
 class Bucket:
@@ -220,7 +260,7 @@ class Bucket:
         return self._detect_unreadable_object(partial(self._read_object, name))
 
     def _read_object(self, name: str) -> bytes | None:
-        with self._convert_errors(f"read {name} from"), contextlib.suppress(FileNotFoundError):
+        with self._convert_errors(f"read {name} from"), _suppress_missing_object():
             return bytes(self._store.get(ROOT_PREFIX + name).bytes())
         return None
 
@@ -230,7 +270,7 @@ class Bucket:
 
     def _read_range(self, name: str, offset: int, length: int) -> memoryview:
         try:
-            with self._convert_errors(f"read {name} from"), contextlib.suppress(FileNotFoundError):
+            with self._convert_errors(f"read {name} from"), _suppress_missing_object():
                 if length:
                     content = self._store.get_range(ROOT_PREFIX + name, start=offset, length=length)
                     return memoryview(content)
@@ -279,14 +319,24 @@ class Bucket:
     def _list_pages(self, prefix: str, after_name: str) -> Iterator[Sequence["ObjectMeta"]]:
         offset = f"{ROOT_PREFIX}{prefix}/{after_name}" if after_name else None
         with self._convert_errors("list"):
-            yield from self._store.list(
-                ROOT_PREFIX + prefix, offset=offset, chunk_size=PAGE_OBJECT_COUNT
-            )
+            store = self._store  # It raises ConfigurationError if a directory does not exist.
+            if self._directory is None:
+                yield from store.list(
+                    ROOT_PREFIX + prefix, offset=offset, chunk_size=PAGE_OBJECT_COUNT
+                )
+            else:
+                files = _list_files(self._directory, ROOT_PREFIX + prefix, offset or "")
+                while page := list(itertools.islice(files, PAGE_OBJECT_COUNT)):
+                    yield page
 
     def list_prefixes(self, prefix: str) -> list[str]:
         """Return the next name component of the objects under `prefix`. Some may be empty."""
         with self._convert_errors("list"):
-            paths = self._store.list_with_delimiter(ROOT_PREFIX + prefix)["common_prefixes"]
+            store = self._store
+            if self._directory is not None:
+                entries = _scan_directory(self._directory / ROOT_PREFIX / prefix)
+                return sorted(entry.name for entry in entries if entry.is_dir())
+            paths = store.list_with_delimiter(ROOT_PREFIX + prefix)["common_prefixes"]
         return [path.rpartition("/")[2] for path in paths]
 
     def remove_objects(self, prefix: str, names: Sequence[str]) -> None:
@@ -297,7 +347,7 @@ class Bucket:
                 self._store.delete(paths)
             except FileNotFoundError:  # Another origin removed one, which ended the batch.
                 for path in paths:
-                    with contextlib.suppress(FileNotFoundError):
+                    with _suppress_missing_object():
                         self._store.delete(path)
 
     def remove_directory(self, prefix: str, name_pattern: re.Pattern[str]) -> None:
@@ -317,7 +367,7 @@ class Bucket:
         parts: Sequence[bytes | memoryview],
         assign_name: Callable[[Path, Path], None],
     ) -> None:
-        """The library gives a file its name before any fsync. It does not list `NAME#DIGITS`."""
+        """The library gives a file its name before any fsync. No listing has `NAME#DIGITS`."""
         _ = self._store  # It raises ConfigurationError if `directory` has no archive.
         path = directory / ROOT_PREFIX / name
         for parent in reversed(path.parents[: name.count("/")]):  # Never the root.

@@ -4,12 +4,13 @@ clusters/ID          the number of the cluster's first claim
 clusters/ID.NUMBER   the cluster has tried to claim that record, in case it becomes corrupt
 """
 
+import contextlib
 from functools import partial
 
 from weightcast.archive.objects.ballast import create_with_ballast, write_with_ballast
 from weightcast.archive.objects.bucket import REGISTRATION_PREFIX, Bucket
 from weightcast.archive.objects.log import ArchivedLog, LogRecord
-from weightcast.errors import ConfigurationError
+from weightcast.errors import ChecksumMismatchError, ConfigurationError
 
 
 def register_cluster(bucket: Bucket, cluster_id: str) -> None:
@@ -36,6 +37,26 @@ def read_registered_number(bucket: Bucket, cluster_id: str) -> int:
             "same storage, and the archive must not be removed"
         )
     return int(content)
+
+
+def check_archive_identity(bucket: Bucket, cluster_id: str, last: LogRecord | None = None) -> None:
+    """Raise ConfigurationError unless the URL still names the archive that `cluster_id` joined.
+
+    The registration proves that, even if it is corrupt. So does `last`, if the cluster wrote it.
+    """
+    try:
+        if bucket.read_object(_get_name(cluster_id)) is not None:
+            return
+    except ChecksumMismatchError:
+        return
+    if last is not None and last.cluster_id == cluster_id:
+        with contextlib.suppress(ChecksumMismatchError):
+            if ArchivedLog(bucket).find_record(last.number) == last:
+                return
+    raise ConfigurationError(
+        f"the archive {bucket.url} has no registration of {cluster_id=!s}, so it was moved, "
+        "removed or replaced: put the original back, or stop this cluster"
+    )
 
 
 def append_claim(bucket: Bucket, record: LogRecord) -> None:

@@ -9,6 +9,8 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
+from weightcast.archive.objects.bucket import Bucket
+from weightcast.archive.objects.claims import check_archive_identity
 from weightcast.archive.objects.models import register_model
 from weightcast.archive.space import ArchiveSpace
 from weightcast.catalog.messages import ModelSummary
@@ -173,7 +175,9 @@ class NamedModel:
         # The storage has the log, so no loss of disks needs a declaration of its own.
         has_url = bool(self.settings.archive_url)
         if has_url and not has_log:
-            register_model(self._cluster_settings.archive_url, self.name, self.settings.cluster_id)
+            archive_url = self._cluster_settings.archive_url
+            check_archive_identity(Bucket(archive_url), self._cluster_settings.cluster_id)
+            register_model(archive_url, self.name, self.settings.cluster_id)
         if self._is_new or (not has_log and (self._is_unknown_to_disk or has_url)):
             with contextlib.closing(LogStorage(self._directory)) as storage:
                 if storage.acceptor.settings is None:

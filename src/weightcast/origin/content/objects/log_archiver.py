@@ -5,6 +5,7 @@ import contextlib
 import logging
 
 from weightcast.archive.objects import snapshots
+from weightcast.archive.objects.claims import check_archive_identity
 from weightcast.archive.objects.epochs import read_highest_epoch, write_epoch
 from weightcast.archive.objects.log import EMPTY_LOG_TAIL, ArchivedLog, LogRecord, PredecessorState
 from weightcast.archive.objects.registry import read_stored_registry, store_registry
@@ -126,6 +127,8 @@ class LogArchiver:
     async def import_revocations(self) -> set[int]:
         """Return the archived ones. Call it after the claim, which an earlier owner checks."""
         versions = await self._storage.call(list_revoked_versions, self._bucket)
+        if not versions.issubset(self._log.revoked_versions):
+            await self._check_archive_identity(self._last)
         self._log.learn_revocations(versions)
         return versions
 
@@ -216,7 +219,7 @@ class LogArchiver:
                 if 0 < last_version <= self._last.head_version:
                     return
                 if (record := await self._find_next_record(self._last, may_append)) is None:
-                    return
+                    return await self._check_archive_identity(self._last)
                 self._last = await self._check_record(record)
 
     async def _find_next_record(self, last: LogRecord, may_append: bool) -> LogRecord | None:
@@ -226,14 +229,20 @@ class LogArchiver:
             if may_append and later_versions:
                 entry = await self._log.read_entry(self._log.list_versions(later_versions, 1)[0])
                 record = LogRecord(number, self._cluster_id, entry.version, entry, last.generation)
+                await self._check_archive_identity(last)
                 return await call(self._archived.append_record, record)
             found = await call(self._archived.find_record, number)
         except ChecksumMismatchError as error:
+            await self._check_archive_identity(last)
             rebuilt = await self._repair.rebuild_record(number)
             found = await self._repair.restore_record(rebuilt, error)
         if found is not None:
             await call(self._archived.sync_record, number)
         return found
+
+    async def _check_archive_identity(self, last: LogRecord | None) -> None:
+        """Another archive at the same URL has no later claim either, so it would fence nothing."""
+        await self._storage.call(check_archive_identity, self._bucket, self._cluster_id, last)
 
     async def _check_record(self, record: LogRecord) -> LogRecord:
         if action := self._ownership.observe_record(record):
