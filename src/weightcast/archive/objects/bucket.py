@@ -44,6 +44,8 @@ PAGE_OBJECT_COUNT = 1000
 WRITE_TIME_RESOLUTION_SECONDS = 1.0  # Of S3 and Azure.
 MIN_RETRY_DELAY_SECONDS = 0.2
 MAX_RETRY_DELAY_SECONDS = 5.0
+# S3 refuses a conditional write while another one of the same object is in progress.
+CONFLICT_DELAYS_SECONDS = (0.02, 0.05, 0.1, 0.2, 0.4, 0.8)
 # The library gives these no class of their own in a listing, or on a directory.
 _PERMANENT_CAUSE = re.compile(
     r"status code: (301|401|403|404|405|501)|Received redirect|Permission denied|Read-only file"
@@ -62,11 +64,12 @@ _CLIENT_OPTION = re.compile(
     r"|http2_max_frame_size|pool_(idle_timeout|max_idle_per_host)"
     r"|proxy_(url|ca_certificate|excludes)|randomize_addresses|user_agent"
 )
-_SPACE_CAUSE = re.compile(r"status code: 507|No space left|quota exceeded")
+_SPACE_CAUSE = re.compile(r"status code: 507|No space left|quota exceeded|<Code>QuotaExceeded")
+_COLD_CAUSE = re.compile(r"InvalidObjectState|BlobArchived")  # One object's storage class.
 # A storage with checksums of its own answers a read of changed bytes with one of these.
 _DAMAGE_CAUSE = re.compile(
     r"status code: 500|SlowDownRead|response body error|Input/output error|Bad message"
-    r"|Structure needs cleaning"
+    rf"|Structure needs cleaning|{_COLD_CAUSE.pattern}"
 )
 # A missing bucket and a proxy without a route also answer 404, but without these error codes.
 _MISSING_OBJECT_CAUSE = re.compile(r"NoSuchKey|BlobNotFound")
@@ -232,20 +235,23 @@ class Bucket:
         """Write the object unless it exists, and return the content that it has afterward."""
         from obstore.exceptions import AlreadyExistsError
 
-        with self._convert_errors(f"write {name} to"):
-            try:
+        for delay_seconds in (*CONFLICT_DELAYS_SECONDS, 0.0):
+            with (
+                self._convert_errors(f"write {name} to"),
+                contextlib.suppress(AlreadyExistsError, FileExistsError),
+            ):
                 if self._directory is None:
                     self._store.put(ROOT_PREFIX + name, content, mode="create")
                 else:
                     self._write_file(self._directory, name, [content], os.link)
-            except (AlreadyExistsError, FileExistsError) as error:
-                if (existing := self.read_object(name)) is None:  # The other write may yet fail.
-                    raise StorageUnavailableError(
-                        f"another process is writing {name} in the archive {self.url}"
-                    ) from error
-                content = existing
+                return content
+            if (existing := self.read_object(name)) is not None:
                 self.sync_object(name)
-        return content
+                return existing
+            time.sleep(delay_seconds)  # The other write may yet fail.
+        raise StorageUnavailableError(
+            f"another process is writing {name} in the archive {self.url}"
+        )
 
     def sync_object(self, name: str) -> None:
         """Make an object durable whose writer has not returned yet."""
@@ -399,7 +405,9 @@ class Bucket:
             error_type: type[WeightcastError] = StorageUnavailableError
             if _SPACE_CAUSE.search(cause):
                 error_type = InsufficientSpaceError
-            elif action == "open" or _PERMANENT_CAUSE.search(cause):
+            elif action == "open" or (
+                _PERMANENT_CAUSE.search(cause) and not _COLD_CAUSE.search(cause)
+            ):
                 error_type = ConfigurationError
                 cause += "; check the URL, and this process's credentials and endpoint"
             # A traceback would show the library's error with its credentials.
