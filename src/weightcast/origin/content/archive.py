@@ -39,7 +39,7 @@ class OriginArchive(Protocol):
         """Keep the upload for a rollback that would commit it as `version`, or raise."""
 
     def get_manifest(self, update_id: str) -> Manifest:
-        """Raises VersionUnavailableError for an upload that is neither stored nor arriving."""
+        """Raises VersionUnavailableError for an absent upload, or NotReadyError if it is due."""
 
     def list_local_ranges(self) -> list[tuple[int, int]]:
         """Return the first and the last of consecutive versions that peers can copy from here."""

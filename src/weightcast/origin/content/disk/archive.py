@@ -124,6 +124,8 @@ class DiskArchive:
     def get_manifest(self, update_id: str) -> Manifest:
         if (upload := self.receiver.uploads.get(update_id)) is not None:
             return upload.manifest
+        if update_id not in self._store.packs and self.refill.may_copy_upload(update_id):
+            raise NotReadyError(f"the origin is catching up, and may still copy {update_id=}")
         return self._store.get_pack(update_id).summary.manifest
 
     def list_local_ranges(self) -> list[tuple[int, int]]:
@@ -138,6 +140,7 @@ class DiskArchive:
 
     async def _maintain_retention(self) -> None:
         self._store.last_chunks.clear()
+        await self._store.detect_deleted_packs()
         await self._retention.run_periodic_work()
 
     async def _shorten_chains(self) -> None:

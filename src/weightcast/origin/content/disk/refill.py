@@ -150,6 +150,15 @@ class ArchiveRefill:
             )
         ]
 
+    def may_copy_upload(self, update_id: str) -> bool:
+        """Return whether the log may be behind, or a peer may hold this missing upload."""
+        if not (self._log.is_active and self._progress.is_log_current()):
+            return True
+        unavailable_seconds = self._unavailable_seconds.get(update_id, math.inf)
+        return unavailable_seconds >= self._progress.get_contact_seconds() and any(
+            entry.update_id == update_id for entry in self._find_missing_entries()
+        )
+
     def is_expected_intact(self, update_id: str) -> bool:
         """Return whether the upload can be rebuilt here, or probably can after a refill."""
         return self._store.is_usable_base(update_id) or not (

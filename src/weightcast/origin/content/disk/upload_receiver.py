@@ -233,6 +233,8 @@ class UploadReceiver:
             upload.activity_seconds = time.monotonic()
             if upload.error is not None:
                 raise upload.error
+        if self._store.get_pack(message.update_id).summary.base_update_id is not None:
+            await self._store.detect_deleted_packs()
         stored_digests = self._store.get_pack(message.update_id).summary.digests
         if stored_digests != message.digests:
             if upload is not None and not self._retention.is_named(message.update_id):
