@@ -1,0 +1,14 @@
+# Another program's full disk made every origin drop its old versions
+
+**Found by** a tester's script, `operator_full_disk_drops_old_versions`.
+
+**Symptom.** A program filled the origins' disks for 5 s. With no publish in progress, they deleted 12 of 16 versions.
+
+**Cause.** Retention measured the space for the next upload against the free disk space. The program took whatever an origin freed.
+
+**Fix.** Versions are dropped only against the nominal limit, which other programs cannot lower, and which now includes the space reserved for the next upload. The default limit of a `file://` archive includes it too.
+A disk that fills during a publish, or within 0.5 s of it, can still cost the space of one version. So can the start of an origin whose `file://` archive is on a full disk.
+
+**Cost.** If other files grow into the archive's space for good, an origin refuses uploads until the operator frees space or lowers `--archive-limit-bytes`. That includes a limit above the disk's size.
+
+**Test.** `test_full_disk_refuses_uploads_and_drops_no_version`, `test_full_directory_keeps_the_space_for_the_next_upload_within_the_limit`.
