@@ -12,3 +12,4 @@ A disk that fills during a publish, or within 0.5 s of it, can still cost the sp
 **Cost.** If other files grow into the archive's space for good, an origin refuses uploads until the operator frees space or lowers `--archive-limit-bytes`. That includes a limit above the disk's size.
 
 **Test.** `test_full_disk_refuses_uploads_and_drops_no_version`, `test_full_directory_keeps_the_space_for_the_next_upload_within_the_limit`.
+`test_history_is_refilled_once_a_full_disk_has_space` replaces a test that expected the versions to be dropped. It checks the same refill and health, and that the other versions stay.

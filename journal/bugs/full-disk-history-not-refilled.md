@@ -9,4 +9,4 @@
 - **Fix:** the origins poll each other twice a second, and each refills from the oldest version that any peer stores. Only a drop at the limit excludes versions, and only until the limit rises or the origin restarts. A drop is due to a full disk if the archive has had more space before; that peak is saved. Such versions count as missing, so `/health` is 503. A missed version replaces older ones, and a repair may exceed the limit like a compaction.
 - **Not chosen:** dropping nothing on a full disk. With a limit above the disk's size, publishing would stop for good. Refilling whatever fits, without a mark, would copy back the space that a full copy has just freed.
 - **Cost:** two small messages a second per pair of origins. An origin stays at 503 while other programs keep space that its archive once had, until that is freed or the limit is lowered.
-- **Tests:** `tests/archive/test_redundancy.py`: `test_history_that_a_full_disk_displaced_is_refilled`, `test_history_is_refilled_from_a_peer_that_was_silent`, `test_missed_versions_replace_older_ones_in_a_full_archive`, `test_corrupt_pack_is_repaired_in_an_archive_at_its_limit`.
+- **Tests:** `tests/archive/test_redundancy.py`: `test_history_is_refilled_once_a_full_disk_has_space`, `test_history_is_refilled_from_a_peer_that_was_silent`, `test_missed_versions_replace_older_ones_in_a_full_archive`, `test_corrupt_pack_is_repaired_in_an_archive_at_its_limit`.

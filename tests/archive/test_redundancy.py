@@ -13,6 +13,7 @@ from tests.support.operations import send_request
 from tests.support.weights import generate_bf16_words, perturb_words
 from weightcast import LocalVersions
 from weightcast.archive.retention import FULL_COPY_INTERVAL
+from weightcast.archive.retention_marks import read_marks
 from weightcast.config import GIB, MIB
 from weightcast.devtools.cluster.process import ServerProcess
 from weightcast.errors import VersionUnavailableError
@@ -35,7 +36,7 @@ def list_stored_versions(archive: Archive, origin: ServerProcess) -> list[int]:
 
 
 @pytest.mark.parametrize("limit_bytes", [None, GIB])
-def test_history_that_a_full_disk_displaced_is_refilled(start_archive, tmp_path, limit_bytes):
+def test_history_is_refilled_once_a_full_disk_has_space(start_archive, tmp_path, limit_bytes):
     archive = start_archive(limit_bytes, max_pin_seconds=0.2)
     origin, marker_path = archive.origins[0], tmp_path / "full"
     usage = "os.statvfs_result((4096, 4096, 1 << 20, 0, 0, 0, 0, 0, 0, 255))"
@@ -44,12 +45,19 @@ def test_history_that_a_full_disk_displaced_is_refilled(start_archive, tmp_path,
     archive.publish_dense(8)
     archive.wait_for_packs()
     wait_for_horizon(archive, archive.origins)
+    paths = [archive.get_pack_path(origin, version) for version in archive.weights]
+    used_bytes = sum(path.stat().st_size for path in paths)
+    wait_until(lambda: read_marks(paths[0].parent).peak_bytes >= used_bytes)
+    wait_until(lambda: read_marks(paths[0].parent).first_protected_version == 5)
 
     marker_path.touch()
-    wait_until(lambda: list_stored_versions(archive, origin) == [5, 6, 7, 8])
-    assert read_health(archive, origin)[0] == 503
-    origin.restart()
+    origin.kill()
+    for path in paths[:2]:
+        path.unlink()
+    origin.start()
     wait_until(lambda: "other programs use its space" in read_health(archive, origin)[1])
+    assert read_health(archive, origin)[0] == 503
+    assert list_stored_versions(archive, origin) == [3, 4, 5, 6, 7, 8]
     marker_path.unlink()
 
     wait_until(lambda: len(list_stored_versions(archive, origin)) == 8)
