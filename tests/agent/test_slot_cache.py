@@ -283,14 +283,16 @@ async def test_fill_without_a_victim_is_deferred(start_cache, monkeypatch):
 async def test_local_pin_gets_an_early_notice_until_another_version_drains(
     start_cache, local_versions
 ):
-    host, _ = await start_cache([1, 2], (1,))
+    host, cache = await start_cache([1, 2], (1,))
     first, second = await pin_versions(host, local_versions, 1, 2)
     await install_version(host, 3)
     eviction = await wait_until_async(second.get_eviction)
     assert (eviction.is_urgent, second.is_valid(), first.get_eviction()) == (False, True, None)
+    cache.set_plan(HostPlan())  # A fill of version 1 would take its slot again.
     first.release()
     await host.evict(1, 0.0)
     await wait_until_async(lambda: second.get_eviction() is None)
+    assert (host.get_versions(), second.is_valid()) == ([2, 3], True)
 
 
 @pytest.mark.parametrize(("copies_weights", "expected_count"), [(True, 2), (False, 3)])
