@@ -1,6 +1,7 @@
 """Real origin processes, with simulated hosts that run the real reporter and slot cache."""
 
 import asyncio
+import operator
 from unittest.mock import AsyncMock, MagicMock
 
 import pytest
@@ -88,9 +89,22 @@ class SimulatedFleet:
 
         return await wait_until_async(read_settled_roster)
 
-    async def wait_for_connections(self):
-        planners = [planner for agent in self.agents for planner in agent.reporter._planners]
-        await wait_until_async(lambda: all(planner.connection for planner in planners))
+    async def wait_for_stable_selection(self):
+        """Wait until the hosts and the view follow the first origin, and nothing is being relayed.
+
+        After the first round of replies, no host requests a relay. After the second, the origins
+        have sent the earlier relays, and after the third, they have received them.
+        """
+        clients, previous = [self.view, *(agent.reporter for agent in self.agents)], []
+
+        def read_new_summaries():
+            summaries = [summary for client in clients for summary in client._summaries]
+            is_new = not any(map(operator.is_, summaries, previous))
+            are_complete = (item and item.is_settled and item.host_count == 4 for item in summaries)
+            return is_new and all(are_complete) and summaries
+
+        for _ in range(3):
+            previous = await wait_until_async(read_new_summaries)
 
     async def restart_origin(self, origin_index):
         self.cluster.origins[origin_index].kill()
@@ -116,7 +130,7 @@ async def test_disconnected_and_silent_hosts_leave_the_topology(fleet):
     observer, remaining, disconnected, silent = fleet.agents
     other_addresses = {agent.host.address for agent in fleet.agents[1:]}
     await wait_until_async(lambda: set(observer.parents) == {ORIGINS, *other_addresses})
-    await fleet.wait_for_connections()
+    await fleet.wait_for_stable_selection()
     disconnected.close()
     silent.stop_heartbeats()
     expected_addresses = [disconnected.host.address, silent.host.address]
