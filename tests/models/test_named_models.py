@@ -132,6 +132,7 @@ def test_an_origin_that_lost_a_model_does_not_start_it_again(start_cluster, tmp_
         shutil.rmtree(get_model_directory(second.data_directory, model))
     second.start()
     third.resume()
+    wait_for_cause(cluster, second, "recovering")
     with weightcast.Publisher(model="policy") as publisher:
         with pytest.raises(weightcast.WeightcastError, match="recovering"):
             publisher.publish(create_weights(2), timeout_seconds=3)
