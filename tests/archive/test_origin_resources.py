@@ -29,7 +29,7 @@ from weightcast.errors import (
 )
 
 
-def test_full_disk_fails_the_publish_until_space_is_freed(start_cluster, tmp_path):
+def test_full_disk_fails_the_publish_until_space_is_freed(tmp_path, start_cluster):
     disk = tmp_path / "disk"
     disk.mkdir()
     if subprocess.run(["mount", "-t", "tmpfs", "-o", "size=64m", "test", disk]).returncode:
@@ -152,7 +152,7 @@ def test_memory_does_not_grow_with_the_model_its_chain_or_its_readers(start_arch
             for _ in range(FULL_COPY_INTERVAL + 1):
                 words[generator.integers(0, words.size, words.size // 2000)] += 1
                 head = archive.publish({"w": words}).version
-            archive.wait_for_packs(head)  # `publish` waits only for a majority.
+            archive.wait_for_packs()  # `publish` waits only for a majority, for each base too.
             assert archive.read_chain_length(archive.origins[0], head) > 16
             for index in range(8):  # In zones of their own, so that each reads from the origins.
                 agent = archive.add_host("--zone", f"zone{index}")
