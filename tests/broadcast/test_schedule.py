@@ -264,6 +264,17 @@ def test_slow_origin_replaces_a_silent_relay_only_after_its_own_time_per_chunk()
     assert receiver.pending["origin"] & ODD == LAST
 
 
+def test_origin_replaces_no_relay_before_it_has_sent_a_chunk_of_its_own():
+    receiver = Receiver(origin=EVEN, relay=ODD)
+    receiver.schedule.set_sources({"origin": EVEN, "relay": ODD}, 0.0, ["origin"])
+    receiver.offer("origin", ALL, SourceRank.FALLBACK)
+    receiver.run_ticks(20)
+    assert receiver.pending == {"origin": EVEN, "relay": ODD}
+    receiver.run_tick(origin=EVEN)
+    receiver.run_ticks(LATE_TICK_COUNT)
+    assert receiver.pending["origin"] == LAST
+
+
 def test_slow_origin_replaces_a_relay_that_is_far_behind_it():
     receiver = start_behind_slow_origin(20)
     receiver.run_tick(origin=EVEN, relay=2)

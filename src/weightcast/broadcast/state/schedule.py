@@ -326,12 +326,20 @@ class Schedule(Generic[SourceT]):
         masks = [source.assigned for source in self._origins.values() if source.assigned]
         counts = [(mask & self._missing).bit_count() for mask in masks]
         total_count, lowest_count = sum(counts), min(counts, default=0)
+        # Until an origin has sent one of its own chunks, its time per chunk is unknown.
+        origins = self._origins.values()
+        is_measured = any(source.longest_wait_seconds for source in origins)
+        is_first_chunk_due = not is_measured and any(
+            source.assigned & source.subscribed & self._missing for source in origins
+        )
         awaited = 0
         for key, source in self._sources.items():
             origin_count = lowest_count if key in self._origins else total_count
             mask = self._get_accepted_chunks(source) & self._missing
             is_far_behind = mask.bit_count() > origin_count + ORIGIN_LEAD_CHUNK_COUNT
-            if source.is_active_since(origin_start_seconds) and not is_far_behind:
+            if is_first_chunk_due and key not in self._origins:
+                awaited |= mask
+            elif source.is_active_since(origin_start_seconds) and not is_far_behind:
                 awaited |= mask & (source.sent | ~source.offered)
         return awaited
 
