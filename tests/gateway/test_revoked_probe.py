@@ -27,7 +27,8 @@ def create_dispatcher(serving_versions):
         return SimpleNamespace(run_attempt=run_attempt)
 
     limits = RoutingLimits(admission_timeout_seconds=0)
-    dispatcher = Dispatcher(mock.MagicMock(), mock.MagicMock(), limits)
+    with mock.patch("weightcast.gateway.dispatcher.LinkPool"):
+        dispatcher = Dispatcher(mock.MagicMock(), mock.MagicMock(), limits)
     dispatcher.view = mock.Mock(revoked_versions={REVOKED_VERSION})
     dispatcher.affinity.choose_worker, dispatcher.links.get_link = choose_worker, get_link
     dispatcher.sessions._client = mock.AsyncMock()
