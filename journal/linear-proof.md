@@ -32,7 +32,7 @@ can compute it as an integer matrix product, at any alignment. The proof is
 | Objection | Answer |
 |---|---|
 | Differences modulo 2^16 hide pairs of flipped high bits | The sum uses exact differences. The payload stays modulo 2^16, and the scan keeps one borrow per change. The borrows need no trust: if any integers that are congruent to the payload's differences add up, the payload is right |
-| It needs a column in the chunk table | Only the publisher checks it, so it keeps the sums in memory. For a base chunk without one, it checks the row's XXH3 and sums the bytes |
+| It needs a column in the chunk table | Only the publisher checks it, so it keeps the sums in memory. For a base chunk without one, it checks the row's BLAKE3 and sums the bytes |
 | It cannot follow a literal patch | Those, and a file's last chunk, are still applied and checked with XXH3. numpy needs 0.55 cpu for the sum, so it does the same without the kernels |
 
 One lane misses a fault with a probability of about 2^-32 in the worst case, two flipped top bits. I proved no bound for the product of keys; the tests check that

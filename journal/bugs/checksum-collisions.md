@@ -14,7 +14,7 @@
 - **P4 and P7, extrapolated.** A host with 8.75 GB of a 140 GB model needs 1.2 to 2.4 more CPU-seconds, on eight cores. On a saturated core the deadline stays, so a dense update of 256 MiB takes
   0.2 to 0.4 more points of throughput, where P7 had almost no margin. The size limit of sparse updates falls by a quarter. Throughput was not measured.
 - **Simulated.** `busy_host_recovery` slows a host until a rebuild without BLAKE3 takes half of a publish interval, so it now takes all of it. One of 400 seeds then missed the bound on convergence; that seed passes with [the later pacing fix](agent-burst-hid-saturation.md), possibly by its timing alone.
-- **Left with XXH3.** The publisher's checks of its base and encoder. A miss there commits a delta that no receiver accepts, and the next publish repairs the fleet. [A change after a host's check](changed-slot-bytes.md) is another bug.
+- **Left with XXH3.** The publisher's check of its encoder, but [not that of its base](base-damage-kept-checksum.md). [A change after a host's check](changed-slot-bytes.md) is another bug.
 - **Tests.** `test_recheck_finds_a_change_that_keeps_the_checksum`, `test_relay_reports_a_rejected_chunk_that_keeps_its_checksum`, `test_copy_of_changed_bytes_does_not_outlive_its_slot`; `test_host_detects_every_change_of_two_bytes`,
   `test_delta_on_a_changed_base_fails_although_the_checksum_matches`, `test_fault_of_the_decompressor_fails_although_the_checksum_matches`, `test_full_copy_gets_no_chunk_that_only_has_the_right_checksum`.
   Two forgeries that only the table digest used to show are now rejected on arrival, so they moved to `test_wrong_payload_that_its_row_names_is_rejected`.

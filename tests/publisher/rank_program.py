@@ -309,6 +309,13 @@ with weightcast.DistributedPublisher() as publisher:
         publish(publisher, iter(weights.items()), dtype="float16", **options)
         publish(publisher, weights, dtype="float16" if rank else None, **options)
         save_expected_weights()
+    elif scenario == "overflow":
+        for last_value in (7e4, 1.0):
+            tensor = torch.tensor([1.0] * 5 + [last_value])
+            rows = {"value": distribute_tensor(tensor, mesh, [Shard(0)])}
+            stages = {f"stage{rank}": tensor[2 * rank :][:2]}
+            for items in (rows, iter(rows.items()), iter([("value", tensor)]), stages):
+                publish(publisher, items, dtype="float16", allow_schema_change=True)
     elif scenario == "tied_head":
         embedding = torch.arange(36.0).reshape(6, 6)
         options = {"extra_files": work_directory / "model", "allow_schema_change": True}

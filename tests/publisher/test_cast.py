@@ -14,6 +14,7 @@ import weightcast
 from tests.publisher.test_distributed import load_tensors
 from tests.publisher.test_inputs import EMPTY_GGUF
 from tests.support.tiny_model import write_tiny_model
+from weightcast.frameworks.casting import cast_tensors
 from weightcast.tensors.cast import BLOCK_ELEMENT_COUNT, TensorCast
 from weightcast.tensors.flat_tensor import flatten_tensor
 from weightcast.tensors.source import read_segment
@@ -41,6 +42,13 @@ def cast_tensor(tensor, dtype):
 @pytest.mark.parametrize("dtype", TARGET_DTYPES)
 def test_every_value_is_rounded_as_torch_rounds_it(source_dtype, dtype):
     values = create_values(source_dtype)
+    overflows = values.isfinite() & values.to(dtype).isinf()
+    if overflows.any():
+        limit = values[overflows].abs().min()
+        for value in (limit, -limit):
+            with pytest.raises(weightcast.InvalidWeightsError, match="would become infinite"):
+                read_segment(cast_tensor(torch.stack([value * 0, value]), dtype), 1 << 30)
+    values = values[~overflows]
     content = bytearray(read_segment(cast_tensor(values, dtype), 1 << 30))
     actual, expected = torch.frombuffer(content, dtype=dtype), values.to(dtype)
     is_number = ~expected.isnan()
@@ -130,3 +138,46 @@ def test_the_command_publishes_what_its_dry_run_lists(cluster, fetch_version, tm
     assert sizes == {file["name"]: file["size"] for file in listing}
     loaded = transformers.AutoModelForCausalLM.from_pretrained(directory, dtype="auto")
     torch.testing.assert_close(loaded.state_dict(), model.bfloat16().state_dict(), rtol=0, atol=0)
+
+
+@pytest.mark.usefixtures("each_implementation")
+def test_overflow_publishes_nothing_and_leaves_the_publisher_usable(fetch_version, tmp_path):
+    weights = {"large": torch.ones(3 << 20), "mask": torch.tensor([torch.nan, -torch.inf])}
+    with weightcast.Publisher() as publisher:
+        publisher.publish(weights, dtype="float16")
+        weights["large"][[0, -1]] = torch.tensor([2.0, 70_000.0])
+        safetensors.torch.save_file(weights, path := tmp_path / "model.safetensors")
+        for items in (weights, iter(weights.items()), path):
+            with pytest.raises(weightcast.InvalidWeightsError, match="'large' to float16"):
+                publisher.publish(items, dtype="float16")
+        with pytest.raises(weightcast.InvalidWeightsError, match="'large' to float16"):
+            publisher.publish_async(weights, dtype="float16").result()
+        weights["large"][-1] = 3
+        assert publisher.publish(weights, dtype="float16").version == 2
+    assert torch.equal(load_tensors(fetch_version(2))["large"], weights["large"].half())
+
+
+def test_cast_of_a_trainers_tensors_refuses_only_new_infinities():
+    tensors = {"mask": torch.tensor([torch.nan, -torch.inf]), "empty": torch.ones(0)}
+    assert dict(cast_tensors(tensors.items(), torch.float16, ())).keys() == tensors.keys()
+    with pytest.raises(weightcast.InvalidWeightsError, match="'large' to float16"):
+        list(cast_tensors([("large", torch.tensor([torch.nan, -7e4]))], torch.float16, ()))
+
+
+@pytest.mark.parametrize(
+    ("names", "expected_dtype"),
+    [
+        (
+            "weight_scale weight_scale_inv weight_scale_2 input_global_scale k_scale scales "
+            "gate_up_proj_scale_inv weight.absmax weight_zero_point e_score_correction_bias",
+            "F32",
+        ),
+        ("weight bias layer_scale logit_scale weight_scale.weight", "BF16"),
+    ],
+)
+def test_quantization_scales_and_router_biases_keep_their_dtype(names, expected_dtype):
+    cast, tensor = TensorCast.from_arguments("bfloat16", None), torch.ones(1)
+    for name in (f"model.layers.0.mlp.{name}" for name in names.split()):
+        [(_, cast_by_trainer)] = cast_tensors([(name, tensor)], torch.bfloat16, ())
+        assert cast.cast_tensor(flatten_tensor(name, tensor)).dtype == expected_dtype, name
+        assert flatten_tensor(name, cast_by_trainer).dtype == expected_dtype, name

@@ -136,6 +136,13 @@ def test_dense_chunks_and_windows_have_no_changes(weights):
 @pytest.mark.parametrize("source_dtype", [torch.float64, torch.float32, torch.bfloat16])
 def test_cast_on_a_device_gives_the_bytes_of_the_host(device, source_dtype, dtype):
     values = torch.randn(5000, dtype=torch.float64) * 10.0 ** torch.randint(-45, 39, (5000,))
+    values = values.to(source_dtype)
+    overflows = values.isfinite() & values.to(getattr(torch, dtype)).isinf()
+    if overflows.any():
+        tensor = flat_tensor.flatten_tensor("a", values.to(device))
+        with pytest.raises(weightcast.InvalidWeightsError, match="would become infinite"):
+            read_segment(TensorCast.from_arguments(dtype, None).cast_tensor(tensor).content, MIB)
+    values[overflows] = 0
     values = torch.cat([values, torch.tensor([torch.inf, -0.0])]).to(source_dtype)
     values = torch.cat([values, torch.full((1,), torch.nan, dtype=source_dtype)])
     content = values.view(torch.uint8).numpy()

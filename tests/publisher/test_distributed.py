@@ -108,6 +108,15 @@ def test_tied_output_head_must_equal_an_embedding_of_another_rank(cluster, tmp_p
         assert outcomes[5:] == [2, 3, 4, 5]
 
 
+def test_overflow_of_a_cast_on_one_rank_is_refused_on_every_rank(cluster, tmp_path):
+    results = run_ranks("overflow", tmp_path)
+    assert len(results) == RANK_COUNT
+    for rank_results in results:
+        outcomes = [result["outcome"] for result in rank_results]
+        assert all("would become infinite" in str(outcome) for outcome in outcomes[1:5]), outcomes
+        assert outcomes[5:] == [2, 3, 4, 5]
+
+
 def test_each_rank_casts_its_own_shards(fetch_version, tmp_path):
     results = run_ranks("cast", tmp_path)
     assert len(results) == RANK_COUNT

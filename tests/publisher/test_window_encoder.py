@@ -5,6 +5,7 @@ import numpy
 import pytest
 from xxhash import xxh3_128_digest
 
+from tests.support.forgery import create_checksum_collision
 from tests.support.weights import generate_bf16_words, perturb_words
 from weightcast.codec import chunk_encoder, delta_encoder
 from weightcast.codec.chunk_decoder import decode_payload
@@ -162,3 +163,13 @@ def test_changes_from_a_device_are_used_only_if_they_give_its_checksum(fault):
     held_base = bytes([BASE[0] ^ is_corrupt]) + BASE[1:]
     results = run_job("in place", held_base=held_base, fields={"source_class": DeviceSource})
     assert results[0].encoding is (Encoding.RAW if is_corrupt else Encoding.DELTA)
+
+
+@pytest.mark.parametrize("kind", ["separate base", "in place"])
+@pytest.mark.parametrize("base_chunk_size", [MIB // 4, MIB])
+def test_corrupt_base_that_keeps_its_checksum_gives_no_delta(kind, base_chunk_size):
+    held_base = bytes(create_checksum_collision(BASE[:base_chunk_size])) + BASE[base_chunk_size:]
+    results = run_job(
+        kind, held_base=held_base, base_chunk_size=base_chunk_size, rejected_offsets=[0]
+    )
+    assert list_encodings(results) == [Encoding.RAW, Encoding.RAW, Encoding.DELTA]

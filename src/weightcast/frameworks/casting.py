@@ -1,11 +1,12 @@
 """Casts a trainer's master weights on their own device, so that fewer bytes are copied from it."""
 
 from collections.abc import Collection, Iterable, Iterator
-from fnmatch import fnmatchcase
 
 import torch
 
 from weightcast.errors import ConfigurationError
+from weightcast.tensors.cast import is_exempt_from_cast
+from weightcast.tensors.device_segments import check_torch_overflow
 
 NamedTensors = Iterable[tuple[str, torch.Tensor]]
 
@@ -21,9 +22,14 @@ def parse_dtype(dtype: str | None) -> torch.dtype | None:
 def cast_tensors(
     tensors: NamedTensors, dtype: torch.dtype | None, keep_patterns: Collection[str]
 ) -> Iterator[tuple[str, torch.Tensor]]:
-    """Integer and quantized tensors keep their dtype, as do names that match `keep_patterns`."""
+    """Integer and quantized tensors keep their dtype, as do those that `Publisher` exempts.
+
+    Raises InvalidWeightsError if a finite value would become infinite.
+    """
     for name, tensor in tensors:
-        is_kept = any(fnmatchcase(name, pattern) for pattern in keep_patterns)
+        is_kept = is_exempt_from_cast(name, keep_patterns)
         if dtype is not None and tensor.dtype in _DTYPES.values() and not is_kept:
-            tensor = tensor.detach().to(dtype)
+            source = tensor.detach()
+            tensor = source.to(dtype)
+            check_torch_overflow(name, source, tensor)
         yield name, tensor

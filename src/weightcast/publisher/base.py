@@ -19,7 +19,7 @@ _MAX_UNCOMMITTED_SHARE = 1 / 8  # Of the model. After a failed publish, the rest
 class Base:
     """Owns the files of `data`, which are from `pool`. Those of other ranks are empty.
 
-    The files are never trusted: a delta is sent only where they match their checksums. So whatever
+    The files are never trusted: a delta is sent only where they match their digests. So whatever
     a failed publish or a memory error has done to them costs bytes, and cannot cause a wrong delta.
     """
 
@@ -53,18 +53,18 @@ class Base:
         copy_base_range(manifest, byte_range, self.read_range, output)
         return output
 
-    def has_chunk(self, byte_range: ChunkRange, checksum: bytes) -> bool:
-        """Return whether `byte_range` is one chunk, whose row has the XXH3 `checksum`."""
+    def has_chunk(self, byte_range: ChunkRange, digest: bytes) -> bool:
+        """Return whether `byte_range` is one chunk, whose row has the BLAKE3 `digest`."""
         index = self.data.layout.find_chunks(byte_range).start
         is_chunk = self.data.layout.locate_chunk(index) == byte_range
-        return is_chunk and self.data.table.get_row(index).checksum == checksum
+        return is_chunk and self.data.table.get_row(index).digest == digest
 
     def is_intact(self, byte_range: ChunkRange | None = None) -> bool:
         """Check the chunks that overlap `byte_range`, or all."""
         layout, corrupt_indexes = self.data.layout, []
 
         def check_chunk(index: int) -> None:
-            if not self.data.table.get_row(index).matches_checksum(self.data.get_chunk(index)):
+            if not self.data.table.get_row(index).matches_digest(self.data.get_chunk(index)):
                 corrupt_indexes.append(index)
             self.unmap_range(layout.locate_chunk(index))
 

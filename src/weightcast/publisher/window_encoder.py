@@ -2,8 +2,8 @@
 
 The origins store a payload without decoding it, so each is decoded here first. The linear checksum
 of the base, plus that of a kernel's decoded changes, must be that of the caller's bytes. Any other
-payload is applied, and its base and result must match their XXH3. A chunk that fails is sent raw.
-See journal/linear-proof.md.
+payload is applied: its base must match its BLAKE3, and its result its XXH3. A chunk that fails is
+sent raw. See journal/linear-proof.md.
 """
 
 import contextlib
@@ -207,11 +207,12 @@ class WindowEncoder:
         if checksum := self._base_checksums.get(chunk.byte_range):
             return checksum
         scratch = self._buffers.scratch
-        scan = kernels.scan_chunk([content], content, scratch, KERNEL_KEYS, hashes_leaves=False)
+        scan = kernels.scan_chunk([content], content, scratch, KERNEL_KEYS, hashes_leaves=True)
         if scan is None:
             return None
         base = self._base if self._manifest.base_extents is None else None
-        is_checked = base is not None and base.has_chunk(chunk.byte_range, scan.hashes.checksum)
+        digest = compute_root(scan.hashes.leaf_digests)
+        is_checked = base is not None and base.has_chunk(chunk.byte_range, digest)
         return _get_checksum(scan.hashes) if is_checked or is_intact() else None
 
     def _apply_device_changes(self, chunk: Chunk, base: Base) -> bool:

@@ -1,11 +1,13 @@
 """Casts and quantizes tensors block by block as they are read, so that no copy of one exists.
 
-The rounding is that of `torch.Tensor.to`: to nearest even, and through float32.
+The rounding is that of `torch.Tensor.to`: to nearest even, and through float32. Reading a block
+raises InvalidWeightsError if a finite value would become infinite.
 """
 
 import fnmatch
 import json
 import logging
+import re
 from collections.abc import Collection, Iterable, Mapping
 from dataclasses import dataclass
 from functools import cache
@@ -20,7 +22,11 @@ from weightcast.format.model_files import CONFIGURATION_NAME
 from weightcast.format.safetensors import DTYPE_BITS, DTYPE_NAMES
 from weightcast.kernels.interface import BFLOAT16_NAN, CAST_STEP_SIZE
 from weightcast.kernels.loader import get_kernels
-from weightcast.tensors.device_segments import DeviceCastSegment, TorchSegment
+from weightcast.tensors.device_segments import (
+    DeviceCastSegment,
+    TorchSegment,
+    create_overflow_error,
+)
 from weightcast.tensors.file_selection import Patterns, list_patterns
 from weightcast.tensors.flat_tensor import FlatTensor
 from weightcast.tensors.quantization import Quantization, Shape
@@ -32,6 +38,20 @@ logger = logging.getLogger(__name__)
 BLOCK_ELEMENT_COUNT = 1 << 17  # A block's intermediate values stay in the L2 cache.
 _STORED_TYPES = {"F64": "<f8", "F32": "<f4", "F16": "<f2", "BF16": "<u2"}
 _TARGET_DTYPES = {DTYPE_NAMES[dtype]: dtype for dtype in ("BF16", "F16", "F32")}
+_INFINITY_BITS = {"BF16": 0x7F80, "F16": 0x7C00}
+# The scales and offsets of fp8, compressed-tensors, ModelOpt, GPTQ, AWQ and bitsandbytes
+# checkpoints, and the biases by which routers select experts.
+_EXACT_NAME = re.compile(
+    r"(?:weight|input|output|activation|[qkv]|kv|prob|\w+_proj)(?:_global)?_scale"
+    r"(?:_inv|_2|_ub)?|\w+_zero_point|scales|(?:nested_)?(?:absmax|quant_map)|SCB"
+    r"|e_score_correction(?:_bias)?|expert_bias"
+)
+
+
+def is_exempt_from_cast(name: str, keep_patterns: Iterable[str]) -> bool:
+    """Return whether the tensor is a quantization scale, a router's bias, or matches a pattern."""
+    is_exact = _EXACT_NAME.fullmatch(name.rpartition(".")[2]) is not None
+    return is_exact or any(fnmatch.fnmatchcase(name, pattern) for pattern in keep_patterns)
 
 
 @dataclass(frozen=True)
@@ -88,9 +108,9 @@ class TensorCast:
             return tensor
         length = tensor.content.length * DTYPE_BITS[dtype] // DTYPE_BITS[tensor.dtype]
         content: Segment = (
-            DeviceCastSegment(tensor.content, tensor.dtype, dtype, length)
+            DeviceCastSegment(tensor.content, tensor.dtype, dtype, length, tensor.name)
             if isinstance(tensor.content, TorchSegment)
-            else CastSegment(tensor.content, tensor.dtype, dtype, length)
+            else CastSegment(tensor.content, tensor.dtype, dtype, length, tensor.name)
         )
         return msgspec.structs.replace(tensor, dtype=dtype, content=content)
 
@@ -125,7 +145,7 @@ class TensorCast:
         ]
 
     def _is_kept(self, name: str) -> bool:
-        return any(fnmatch.fnmatchcase(name, pattern) for pattern in self.keep_patterns)
+        return is_exempt_from_cast(name, self.keep_patterns)
 
 
 NO_CAST = TensorCast()
@@ -136,20 +156,24 @@ class CastSegment(msgspec.Struct, gc=False):
     source_dtype: str
     dtype: str
     length: int
+    name: str  # Of the tensor.
 
     def copy_to(self, start: int, destination: memoryview) -> None:
         element_size, end = DTYPE_BITS[self.dtype] // 8, start + len(destination)
         end_index = -(-end // element_size)  # The range may begin or end within an element.
         for index in range(start // element_size, end_index, BLOCK_ELEMENT_COUNT):
             with numpy.errstate(all="ignore"):
-                values = self._read_float32(index, min(BLOCK_ELEMENT_COUNT, end_index - index))
-                content = _round_float32(values, self.dtype).view(numpy.uint8)
+                values = self._read_values(index, min(BLOCK_ELEMENT_COUNT, end_index - index))
+                result = _round_float32(values.astype(numpy.float32, copy=False), self.dtype)
+            if _has_overflow(values, result, self.dtype):
+                raise create_overflow_error(self.name, DTYPE_NAMES[self.dtype])
+            content = result.view(numpy.uint8)
             offset = index * element_size
             part = content[max(0, start - offset) : end - offset]
             position = max(0, offset - start)
             destination[position : position + len(part)] = part.data
 
-    def _read_float32(self, index: int, element_count: int) -> NDArray[numpy.float32]:
+    def _read_values(self, index: int, element_count: int) -> NDArray[Any]:
         element_size = DTYPE_BITS[self.source_dtype] // 8
         start, length = index * element_size, element_count * element_size
         if get_view := getattr(self.source, "get_view", None):
@@ -159,7 +183,20 @@ class CastSegment(msgspec.Struct, gc=False):
         values = numpy.frombuffer(content, _STORED_TYPES[self.source_dtype])
         if self.source_dtype == "BF16":
             return (values.astype(numpy.uint32) << 16).view(numpy.float32)
-        return values.astype(numpy.float32, copy=False)
+        return values
+
+
+def _has_overflow(values: NDArray[Any], result: NDArray[Any], dtype: str) -> bool:
+    """Return whether `result`, the cast of `values` to `dtype`, has more infinite elements."""
+    if (infinity_bits := _INFINITY_BITS.get(dtype)) is None:
+        return values.itemsize > result.itemsize and bool(
+            (numpy.isinf(result) & numpy.isfinite(values)).any()
+        )
+    # Without a temporary array, these find the greatest positive and negative magnitude.
+    bits = result.view(numpy.uint16)
+    if bits.view(numpy.int16).max() < infinity_bits and bits.max() < 0x8000 | infinity_bits:
+        return False
+    return bool(((bits & 0x7FFF == infinity_bits) & numpy.isfinite(values)).any())
 
 
 def _round_float32(values: NDArray[numpy.float32], dtype: str) -> NDArray[Any]:

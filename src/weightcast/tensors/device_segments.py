@@ -12,6 +12,7 @@ import numpy
 from numpy.typing import NDArray
 
 from weightcast.codec.base_ranges import copy_bytes
+from weightcast.errors import InvalidWeightsError
 from weightcast.format.manifest import MAX_CHUNK_SIZE
 from weightcast.format.safetensors import DTYPE_NAMES
 from weightcast.tensors.source import Segment, SegmentSlice, SourceFile
@@ -27,7 +28,10 @@ class TorchSegment(ABC):
 
     @abstractmethod
     def read_tensor(self, start: int, length: int) -> Any:
-        """Return at least one byte as a flat uint8 tensor on `device`, without synchronizing."""
+        """Return at least one byte as a flat uint8 tensor on `device`.
+
+        Only a cast that may overflow synchronizes.
+        """
 
     def copy_to(self, start: int, destination: memoryview) -> None:
         for offset in range(0, len(destination), MAX_CHUNK_SIZE):
@@ -50,8 +54,11 @@ class DeviceSegment(TorchSegment):
 class DeviceCastSegment(TorchSegment):
     """Gives the bytes of a CastSegment, except for the sign and payload of an unusual NaN."""
 
-    def __init__(self, source: TorchSegment, source_dtype: str, dtype: str, length: int) -> None:
+    def __init__(
+        self, source: TorchSegment, source_dtype: str, dtype: str, length: int, name: str
+    ) -> None:
         super().__init__(source.device, length)
+        self._name = name
         self._source = source
         self._dtypes = source_dtype, dtype
 
@@ -63,8 +70,28 @@ class DeviceCastSegment(TorchSegment):
         source_length = -(-(offset + length) // dtype.itemsize) * source_dtype.itemsize
         source = self._source.read_tensor(index * source_dtype.itemsize, source_length)
         values = source.view(source_dtype).float().to(dtype)
+        check_torch_overflow(self._name, source.view(source_dtype), values)
         values.nan_to_num_(math.nan, math.inf, -math.inf)  # Devices produce different NaNs.
         return values.view(torch.uint8)[offset : offset + length]
+
+
+def check_torch_overflow(name: str, source: Any, result: Any) -> None:
+    """Raise if the cast of the tensor `source` to `result` has turned a finite value infinite."""
+    torch = sys.modules["torch"]
+    if hasattr(result, "to_local"):  # Reducing a DTensor would be a collective.
+        source, result = source.to_local(), result.to_local()
+    if torch.finfo(source.dtype).max <= torch.finfo(result.dtype).max or not result.numel():
+        return
+    is_finite = torch.stack(result.aminmax()).isfinite().all()  # It allocates no mask.
+    if not is_finite and (result.isinf() & source.isfinite()).any():
+        raise create_overflow_error(name, str(result.dtype).removeprefix("torch."))
+
+
+def create_overflow_error(name: str, dtype_name: str) -> InvalidWeightsError:
+    return InvalidWeightsError(
+        f"cannot cast tensor {name!r} to {dtype_name}: a finite value would become infinite. "
+        "Use a dtype with a wider range, or exempt the tensor with keep_dtype"
+    )
 
 
 @contextlib.contextmanager

@@ -122,7 +122,8 @@ class LocalShards:
 
     def _drop_lost_shards(self, election: HolderElection) -> None:
         for name, _ in election.take_lost_keys():
-            self._drop_shard(name)
+            if self.item_error is None:  # Otherwise reading the shard may raise it again.
+                self._drop_shard(name)
 
     def _redistribute_tensor(
         self, tensor: _PlannedTensor, election: HolderElection | None = None
