@@ -187,6 +187,27 @@ def test_file_may_be_dropped_only_if_another_has_its_settings(
 
 
 @pytest.mark.parametrize(
+    ("name", "setting", "value"),
+    [
+        ("tokenizer_config.json", "chat_template", "{{ messages }}"),
+        ("generation_config.json", "eos_token_id", [2, 3]),
+    ],
+)
+def test_setting_may_not_vanish_from_a_remaining_file(cluster, tmp_path, name, setting, value):
+    tensors = {"weight": torch.ones(4)}
+    (tmp_path / "config.json").write_text('{"eos_token_id": 2}')
+    (tmp_path / name).write_text(json.dumps({setting: value}))
+    with Publisher() as publisher, Publisher() as new_publisher, Publisher() as last_publisher:
+        publisher.publish(tensors, extra_files=tmp_path)
+        (tmp_path / name).write_text(json.dumps({setting: None}))
+        for item in (publisher, new_publisher):
+            with pytest.raises(SchemaChangeError, match=f"has {setting} in {name},"):
+                item.publish(tensors, extra_files=tmp_path)
+        new_publisher.publish(tensors, extra_files=tmp_path, allow_schema_change=True)
+        assert last_publisher.publish(tensors, extra_files=tmp_path).version == 3
+
+
+@pytest.mark.parametrize(
     ("name", "embedded_template"),
     [
         ("additional_chat_templates/tool_use.jinja", "ignored beside chat_template.jinja"),

@@ -10,7 +10,13 @@ from collections.abc import Container
 from typing import NamedTuple
 
 from weightcast.archive.interface import VersionReader
-from weightcast.errors import InvalidWeightsError, SchemaChangeError, VersionUnavailableError
+from weightcast.archive.messages import MAX_PAGE_BYTES
+from weightcast.errors import (
+    ChecksumMismatchError,
+    InvalidWeightsError,
+    SchemaChangeError,
+    VersionUnavailableError,
+)
 from weightcast.format.manifest import ChunkRange, Manifest
 from weightcast.format.model_files import (
     GENERATION_CONFIGURATION_NAME,
@@ -20,7 +26,7 @@ from weightcast.format.model_files import (
 from weightcast.format.model_settings import list_eos_token_ids
 from weightcast.format.safetensors import Schema
 from weightcast.log.entry import LogEntry
-from weightcast.publisher.snapshot import Snapshot
+from weightcast.publisher.snapshot import Snapshot, has_chat_template
 from weightcast.tensors.model_format import ModelFormat
 
 logger = logging.getLogger(__name__)
@@ -39,6 +45,7 @@ _MODEL_FILE_PATTERNS = [
 ]
 _CHAT_TEMPLATE_PATTERN = re.compile(r"chat_template\.(jinja|json)")
 _NAMED_TEMPLATE_PATTERN = re.compile(r"additional_chat_templates/.*\.jinja")
+_TOKENIZER_CONFIGURATION_NAME = "tokenizer_config.json"
 _GENERATION_PATTERN = re.compile(re.escape(GENERATION_CONFIGURATION_NAME))
 _REMEDY = "If that is intended, pass allow_schema_change=True or --allow-schema-change"
 
@@ -47,6 +54,9 @@ class _Head(NamedTuple):
     digest: str
     schema: Schema
     manifest: Manifest
+    # If False, the file need not be read.
+    may_embed_chat_template: bool = True
+    may_have_generation_eos: bool = True
 
 
 class SchemaCheck:
@@ -59,7 +69,13 @@ class SchemaCheck:
 
     def record_commit(self, digest: str, snapshot: Snapshot) -> None:
         self._has_committed = True
-        self._head = _Head(digest, snapshot.schema, snapshot.data.manifest)
+        self._head = _Head(
+            digest,
+            snapshot.schema,
+            snapshot.data.manifest,
+            snapshot.may_embed_chat_template,
+            snapshot.may_have_generation_eos,
+        )
 
     async def check_snapshot(
         self, snapshot: Snapshot, head: LogEntry, timeout_seconds: float
@@ -93,14 +109,23 @@ class SchemaCheck:
         patterns = list(_MODEL_FILE_PATTERNS)
         if not snapshot.may_embed_chat_template:
             patterns += [_CHAT_TEMPLATE_PATTERN, _NAMED_TEMPLATE_PATTERN]
-        if await self._loses_eos_tokens(snapshot, self._head.manifest, deadline):
+        lost_settings = []
+        if await self._loses_eos_tokens(snapshot, self._head, deadline):
             patterns.append(_GENERATION_PATTERN)
+            lost_settings.append(f"eos_token_id in {GENERATION_CONFIGURATION_NAME}")
         check_model_files(
             patterns,
             [file.name for file in snapshot.data.manifest.files],
             [file.name for file in self._head.manifest.files],
             head.version,
         )
+        if await self._loses_embedded_template(snapshot, self._head, deadline):
+            lost_settings.append(f"chat_template in {_TOKENIZER_CONFIGURATION_NAME}")
+        if lost_settings:
+            raise SchemaChangeError(
+                f"version {head.version} has {' and '.join(lost_settings)}, which this version "
+                f"lacks. {_REMEDY}"
+            )
         if snapshot.schema is self._head.schema or snapshot.schema == self._head.schema:
             return
         await asyncio.to_thread(  # It may import transformers, which takes seconds.
@@ -112,23 +137,46 @@ class SchemaCheck:
             snapshot.model_format,
         )
 
-    async def _loses_eos_tokens(self, snapshot: Snapshot, head: Manifest, deadline: float) -> bool:
-        """Without a generation configuration, engines take the EOS tokens from config.json."""
+    async def _loses_eos_tokens(self, snapshot: Snapshot, head: _Head, deadline: float) -> bool:
+        """Without those of a generation configuration, engines take those of config.json."""
         name, configuration = GENERATION_CONFIGURATION_NAME, snapshot.model_format.configuration
-        head_names = [file.name for file in head.files]
-        is_kept = any(file.name == name for file in snapshot.data.manifest.files)
-        if is_kept or name not in head_names or configuration is None:
+        is_kept = snapshot.may_have_generation_eos
+        if is_kept or not head.may_have_generation_eos or configuration is None:
             return False
-        index = head_names.index(name)
-        byte_range = ChunkRange(index, 0, head.files[index].size)
-        content = await self._archive.read_range_with_retries(
-            head.update_id, byte_range, max(0.0, deadline - time.monotonic())
-        )
+        content = await self._read_file(head.manifest, name, snapshot, deadline)
         with contextlib.suppress(InvalidWeightsError):  # A malformed file is no loss.
             token_ids = list_eos_token_ids(decode_configuration(content, name))
             remaining_ids = list_eos_token_ids(json.loads(configuration))
             return any(token_id not in remaining_ids for token_id in token_ids)
         return False
+
+    async def _loses_embedded_template(
+        self, snapshot: Snapshot, head: _Head, deadline: float
+    ) -> bool:
+        names = (file.name for file in snapshot.data.manifest.files)
+        has_file = any(map(_CHAT_TEMPLATE_PATTERN.fullmatch, names))
+        if has_file or snapshot.may_embed_chat_template or not head.may_embed_chat_template:
+            return False
+        name = _TOKENIZER_CONFIGURATION_NAME
+        return has_chat_template(await self._read_file(head.manifest, name, snapshot, deadline))
+
+    async def _read_file(
+        self, head: Manifest, name: str, snapshot: Snapshot, deadline: float
+    ) -> bytes:
+        """Return no bytes if `head` lacks the file, or has lost it and `snapshot` replaces it."""
+        ranges = [ChunkRange(i, 0, f.size) for i, f in enumerate(head.files) if f.name == name]
+        content = b""
+        try:
+            for page in ranges[0].split_range(MAX_PAGE_BYTES) if ranges else ():
+                content += await self._archive.read_range_with_retries(
+                    head.update_id, page, max(0.0, deadline - time.monotonic())
+                )
+        except (VersionUnavailableError, ChecksumMismatchError) as error:
+            if all(file.name != name for file in snapshot.data.manifest.files):
+                raise
+            logger.warning("did not compare file=%s: error=%r", name, str(error))
+            return b""
+        return content
 
     async def _has_files_of(self, head: LogEntry, snapshot: Snapshot) -> bool:
         """A damaged head must not block the publish that replaces it."""

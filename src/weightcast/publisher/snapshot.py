@@ -16,7 +16,7 @@ from weightcast.codec.base_ranges import copy_bytes
 from weightcast.format.chunk_table import ROW_SIZE, ChunkRow
 from weightcast.format.linear_checksum import LinearChecksum
 from weightcast.format.manifest import MAX_VERSION_SIZE, ChunkRange, Manifest
-from weightcast.format.model_files import ADAPTER_CONFIGURATION_NAME
+from weightcast.format.model_files import ADAPTER_CONFIGURATION_NAME, GENERATION_CONFIGURATION_NAME
 from weightcast.format.safetensors import MAX_HEADER_SIZE, Schema, build_schema, get_name_prefix
 from weightcast.format.version_data import VersionData
 from weightcast.publisher.base import Base
@@ -39,6 +39,7 @@ from weightcast.tensors.validation import read_configuration
 
 _MIN_BLOCKS_PER_THREAD = 4  # A model of a few blocks is copied sooner without waking threads.
 _TEMPLATE_FIELD = re.compile(rb'"chat_template"\s*:\s*["\[{]')
+_EOS_FIELD = re.compile(rb'"eos_token_id"\s*:\s*\[?\s*\d')
 
 
 def _may_embed_chat_template(files: Sequence[SourceFile]) -> bool:
@@ -50,7 +51,19 @@ def _may_embed_chat_template(files: Sequence[SourceFile]) -> bool:
     file = files_by_name.get("tokenizer_config.json")
     if file is None or "chat_template.jinja" in files_by_name:  # Loaders then read only files.
         return False
-    return not file.is_local or bool(_TEMPLATE_FIELD.search(read_segment(file, MAX_HEADER_SIZE)))
+    return not file.is_local or has_chat_template(read_segment(file, MAX_HEADER_SIZE))
+
+
+def has_chat_template(tokenizer_configuration: bytes) -> bool:
+    return _TEMPLATE_FIELD.search(tokenizer_configuration) is not None
+
+
+def _may_have_generation_eos(files: Sequence[SourceFile]) -> bool:
+    return any(
+        not file.is_local or _EOS_FIELD.search(read_segment(file, MAX_HEADER_SIZE))
+        for file in files
+        if file.name == GENERATION_CONFIGURATION_NAME
+    )
 
 
 class Snapshot:
@@ -67,6 +80,7 @@ class Snapshot:
         self.headers = source.headers
         self.model_format = ModelFormat.from_files(source.files if source.headers else ())
         self.may_embed_chat_template = _may_embed_chat_template(source.files)
+        self.may_have_generation_eos = _may_have_generation_eos(source.files)
         self.adapter_configuration: dict[str, Any] = {}
         for file in source.files if source.headers else ():
             if file.name == ADAPTER_CONFIGURATION_NAME and file.is_local:

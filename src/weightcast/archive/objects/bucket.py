@@ -10,7 +10,7 @@ import shutil
 import time
 from collections.abc import Callable, Iterator, Sequence
 from datetime import UTC, datetime, timedelta
-from functools import cached_property, partial
+from functools import cache, cached_property, partial
 from pathlib import Path
 from typing import TYPE_CHECKING, TypeVar, cast
 from urllib.parse import unquote, urlsplit
@@ -168,6 +168,12 @@ def _list_files(directory: Path, prefix: str, offset: str) -> Iterator["ObjectMe
                 }
 
 
+@cache
+def _get_first_process_id() -> int:
+    """A forked child inherits the result."""
+    return os.getpid()
+
+
 class Bucket:
     """Every method blocks, and is thread-safe. A write is atomic, and durable when it returns.
 
@@ -187,8 +193,18 @@ class Bucket:
     def is_directory(self) -> bool:
         return self._directory is not None
 
-    @cached_property
+    @property
     def _store(self) -> "ObjectStore":
+        """The library's runtime does not survive a fork: a child hangs, or corrupts its parent."""
+        if (process_id := _get_first_process_id()) != os.getpid():
+            raise ConfigurationError(
+                f"cannot use the archive {self.url} in a process that was forked after "
+                f"{process_id=} had used an archive: start it with multiprocessing's 'spawn' method"
+            )
+        return self._opened_store
+
+    @cached_property
+    def _opened_store(self) -> "ObjectStore":
         from obstore.store import LocalStore, from_url
 
         with self._convert_errors("open"):
