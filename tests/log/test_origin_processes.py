@@ -135,6 +135,7 @@ def test_loss_of_a_majority_needs_a_restore(start_origins, tmp_path):
     cluster = start_origins(init_arguments=["--lease-seconds=1"])
     expected = [publish_step(1)]
     wait_for_health(cluster.origins[0], "ok head_version=1")
+    assert cluster.run_command("sync", cluster.origins[0].address).returncode == 0
     for origin in cluster.origins[1:]:
         origin.kill()
     for origin in cluster.origins[1:]:

@@ -205,6 +205,7 @@ def test_restore_takes_a_cluster_from_three_origins_to_five(start_cluster, tmp_p
     old = start_cluster(agent_count=0, gateway_count=0, init_arguments=SHORT_LEASE)
     published = [publish_value(value) for value in (1, 2)]
     wait_for_health(old)
+    assert old.run_command("sync", old.origins[2].address).returncode == 0
     for origin in old.origins:
         assert origin.terminate() == 0
     cluster = start_cluster(origin_count=5, agent_count=1, should_initialize=False)
