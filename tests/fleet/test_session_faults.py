@@ -180,6 +180,18 @@ async def test_lifetime_is_the_requested_one_within_the_current_limit(origins):
     assert origins[0].service.get_open_counts() == {9: 2}
 
 
+@pytest.mark.parametrize("max_pin_seconds", [300, 3600])
+async def test_origin_that_missed_a_change_of_the_limit_sets_no_lifetime(origins, max_pin_seconds):
+    origins[2].is_reachable = False  # So the first origin is in every majority.
+    origins[1].settings = msgspec.structs.replace(
+        SETTINGS, max_pin_seconds=max_pin_seconds, pin_change_count=1
+    )
+    client = SessionClient(origins, timeout_seconds=60)
+    for lifetime_seconds in (None, max_pin_seconds):
+        record = await client.create_session(7, lifetime_seconds=lifetime_seconds)
+        assert record.lifetime_seconds == max_pin_seconds
+
+
 @pytest.mark.parametrize("answer_count", range(4))
 async def test_origin_that_hangs_at_any_step_delays_no_call(origins, answer_count):
     calls, call = itertools.count(), origins[0].call

@@ -124,7 +124,8 @@ class SessionBatcher:
             await self._send_to_current_cluster(batch)
             bodies = [reply.body for reply in batch.replies.values()]
             self._interval_seconds = max(body.interval_seconds for body in bodies)
-            self.max_pin_seconds = min(body.max_pin_seconds for body in bodies)
+            latest = min(bodies, key=lambda body: (-body.pin_change_count, body.max_pin_seconds))
+            self.max_pin_seconds = latest.max_pin_seconds  # A minority may have missed its change.
             batch.error = None
         except WeightcastError as error:
             batch.error = error

@@ -78,6 +78,7 @@ class SessionBatchReply(msgspec.Struct, frozen=True, array_like=True):
     problem: str  # Why the origin answers no read or saves no write, or empty.
     boot_seconds: float
     max_pin_seconds: float  # For new sessions.
+    pin_change_count: int  # Orders the values of `max_pin_seconds`.
     interval_seconds: float  # The least time between two batches of one sender.
 
 

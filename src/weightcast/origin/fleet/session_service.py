@@ -140,6 +140,7 @@ class SessionService:
             self.describe_recovery(),
             now_seconds,
             settings.max_pin_seconds,
+            settings.pin_change_count,
             self._interval_seconds,
         )
 
