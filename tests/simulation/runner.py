@@ -18,7 +18,7 @@ import pytest
 
 from tests.faults import models
 from tests.faults.checker import check_history
-from tests.simulation import storage_claims  # noqa: F401  It adds to STORAGE_SCENARIOS.
+from tests.simulation import partial_partitions, storage_claims  # noqa: F401  They add scenarios.
 from tests.simulation.archive_pins import ARCHIVE_PIN_SCENARIOS
 from tests.simulation.cluster import add_machine
 from tests.simulation.convergence import CONVERGENCE_SCENARIOS
