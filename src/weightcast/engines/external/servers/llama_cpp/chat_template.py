@@ -39,10 +39,6 @@ class ChatTemplates(NamedTuple):
                 tools=chat.get("tools"),
                 add_generation_prompt=chat.get("add_generation_prompt", True),
             )
-        except ImportError as error:
-            raise InvalidRequestError(
-                f"a chat on llama.cpp needs jinja2 in the worker's environment: {error}"
-            ) from error
         except Exception as error:  # A template can raise any exception.
             raise InvalidRequestError(f"cannot apply the chat template: {error}") from error
         if not is_continued:
