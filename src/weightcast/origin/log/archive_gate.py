@@ -56,6 +56,9 @@ class ArchiveGate:
         self.archive_epoch: Callable[[int], Awaitable[None]] | None = None
         # Returns once the storage has the chosen registry, or raises.
         self.archive_registry: Callable[[], Awaitable[None]] | None = None
+        # Reads the storage, and raises if a claim that preceded the call has superseded the origin.
+        self.confirm_ownership: Callable[[], Awaitable[None]] = lambda: asyncio.sleep(0)
+        self.default_gate: ArchiveGate | None = None  # The default model's, in a named model's.
         self.raise_if_superseded: Callable[[], None] = lambda: None
         self.raise_if_check_outdated: Callable[[], None] = lambda: None
         self.archiving_requested = asyncio.Event()  # By a new chosen entry.

@@ -22,6 +22,7 @@ from weightcast.log.entry import ClusterSettings, get_version
 from weightcast.log.messages import AcceptorState
 from weightcast.log.replica import UNINITIALIZED_REASON
 from weightcast.log.storage import LOG_FILE_NAME, LogStorage
+from weightcast.origin.log.archive_gate import ArchiveGate
 from weightcast.origin.models.services import ModelServices
 from weightcast.system.diagnostics import logged_model
 from weightcast.system.directories import defer_directory_syncs, sync_directory
@@ -46,6 +47,7 @@ class NamedModel:
         name: str,
         cluster_settings: ClusterSettings,
         data_directory: Path,
+        default_gate: ArchiveGate,
         *,
         is_new: bool,
         is_unknown_to_disk: bool,
@@ -60,6 +62,7 @@ class NamedModel:
         self.gate.context.run(logged_model.set, name)
         self._cluster_settings = cluster_settings
         self._data_directory = data_directory
+        self._default_gate = default_gate
         self._directory = get_model_directory(data_directory, name)
         self._is_new = is_new
         self._is_unknown_to_disk = is_unknown_to_disk
@@ -136,6 +139,7 @@ class NamedModel:
                 view.router.idle_gate = self.gate
                 with defer_directory_syncs() as directories:  # They would block the event loop.
                     services = ModelServices(view, address, self._directory, space, stack)
+                services.log.archive.default_gate = self._default_gate
                 stored = services.log.settings
                 if stored and stored.cluster_id != self.settings.cluster_id:
                     raise ConfigurationError(

@@ -160,6 +160,7 @@ class ModelRegistry:
                 name,
                 self._require_settings(),
                 self._data_directory,
+                self._log.archive,
                 is_new=False,
                 is_unknown_to_disk=self._is_disk_intact and name not in self._stored_names,
             )
@@ -193,7 +194,7 @@ class ModelRegistry:
     async def _register_model(self, _: Connection, message: RegisterModel) -> Vote:
         self._require_settings(message.cluster_id)
         if (name := check_model_name(message.model)) not in self.models:
-            self._log.archive.raise_if_superseded()
+            await self._log.archive.confirm_ownership()
             names = {DEFAULT_MODEL, *self.models, *self._locks}
             # They would share a directory on a file system that ignores case.
             if similar := [n for n in names if n.lower() == name.lower() and n != name]:
@@ -235,7 +236,9 @@ class ModelRegistry:
             if name in self.models or name == DEFAULT_MODEL:
                 return
             settings, directory = self._require_settings(), self._data_directory
-            model = NamedModel(name, settings, directory, is_new=True, is_unknown_to_disk=True)
+            model = NamedModel(
+                name, settings, directory, self._log.archive, is_new=True, is_unknown_to_disk=True
+            )
             try:
                 await model.prepare()
                 await self._log.store_models([name])

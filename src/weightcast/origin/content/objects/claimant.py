@@ -1,4 +1,9 @@
-"""Performs the reads and writes by which an origin joins a generation of the archive."""
+"""Performs the reads and writes by which an origin joins a generation of the archive.
+
+The default model's claim decides who may claim a named model. The origin lists that model, reads
+its tail, confirms the default model's claim, and then appends. So a successor finds the model, and
+only that successor can append a claim after its own.
+"""
 
 import asyncio
 import logging
@@ -90,6 +95,8 @@ class Claimant:
         registered_number = None
         if tail.cluster_id != self._cluster_id:
             registered_number = await call(claims.read_registered_number, bucket, self._cluster_id)
+            if self._log.archive.default_gate and not self._log.chosen_version:
+                registered_number = tail.number + 1  # A predecessor may have appended since then.
         return ArchiveView(
             tail, claim_record, registered_number, await call(read_heartbeats, bucket)
         )
@@ -123,6 +130,8 @@ class Claimant:
             await call(write_probe, bucket)
             await asyncio.sleep(POLL_SECONDS)
             return
+        if default_gate := self._log.archive.default_gate:
+            await default_gate.confirm_ownership()
         logger.info(
             "claiming the archive: number=%d predecessor_state=%s",
             action.record.number,
