@@ -234,6 +234,9 @@ class Bucket:
                 (self._directory / ROOT_PREFIX).mkdir(0o700, parents=True, exist_ok=True)
                 sync_directory(self._directory.parent)
 
+    def is_missing_directory(self) -> bool:
+        return self._directory is not None and not os.path.isdir(self._directory / ROOT_PREFIX)
+
     def measure_free_bytes(self) -> int | None:
         """Return None for a bucket."""
         with self._convert_errors("measure"):

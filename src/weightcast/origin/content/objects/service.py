@@ -7,6 +7,7 @@ from weightcast.archive.objects import claims
 from weightcast.archive.objects.bucket import Bucket
 from weightcast.archive.objects.heartbeats import read_heartbeats, write_probe
 from weightcast.archive.objects.log import ArchivedLog, PredecessorState
+from weightcast.archive.objects.models import check_model_archives
 from weightcast.archive.objects.restore import read_min_next_version, restore_archive
 from weightcast.broadcast.node import BroadcastNode
 from weightcast.errors import ConfigurationError, NotReadyError
@@ -116,6 +117,7 @@ class StorageService:
         bucket = Bucket(message.archive_url)
         if self._origin_index == 0:
             await asyncio.to_thread(bucket.create_directory)
+            await asyncio.to_thread(check_model_archives, bucket)
             await self._register_cluster(bucket, message.cluster_id)
         await asyncio.to_thread(claims.check_registration, bucket, message.cluster_id)
         return messages.StoragePrepared(await asyncio.to_thread(read_min_next_version, bucket))
