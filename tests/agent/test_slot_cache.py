@@ -118,6 +118,8 @@ async def test_fill_that_downloads_cancel_for_longer_than_a_burst_is_reported_as
 ):
     clock = SimpleNamespace(seconds=0.0, monotonic=lambda: clock.seconds)
     monkeypatch.setattr(slot_cache, "time", clock)
+    # The clock advances only with a publish, so a deferral during a download would never end.
+    monkeypatch.setattr(slot_cache, "BLOCKED_FILL_TIMEOUT_SECONDS", 3600)
 
     async def fill_forever(version):
         data = await host.acquire_slot(create_manifest(create_files(version)))
