@@ -17,10 +17,10 @@ DISK_BYTES = 32 * MIB
 def disk(tmp_path, monkeypatch):
     def get_disk_usage(path):
         pack_bytes = sum(file.stat().st_size for file in tmp_path.glob("*/*.pack"))
-        used_bytes = DISK_BYTES if disk.is_full else pack_bytes
+        used_bytes = DISK_BYTES if disk.is_full else pack_bytes + disk.log_bytes
         return DISK_BYTES, used_bytes, DISK_BYTES - used_bytes
 
-    disk = SimpleNamespace(is_full=False)
+    disk = SimpleNamespace(is_full=False, log_bytes=0)
     monkeypatch.setattr(shutil, "disk_usage", get_disk_usage)
     return disk
 
@@ -67,3 +67,17 @@ async def test_lower_limit_frees_a_full_disk(tmp_path, disk):
     await create_retention(log, store := open_store(tmp_path, 8 * MIB)).run_periodic_work()
 
     assert set(store.packs) == set(log.update_ids[-6:])
+
+
+async def test_growth_of_the_log_stops_no_upload_if_the_limit_is_the_whole_disk(tmp_path, disk):
+    log, store = FakeLog(), open_store(tmp_path, DISK_BYTES)
+    retention = create_retention(log, store)
+    await publish_versions(log, store, retention, 40)
+    pack_count, available_bytes = len(store.packs), store.available_bytes
+
+    disk.log_bytes = 5 * MIB // 4  # More than one version, and less than the reserve of 2 MiB.
+    await retention.run_periodic_work()
+    assert store.available_bytes == available_bytes
+    await publish_versions(log, store, retention, 5)
+
+    assert len(store.packs) == pack_count

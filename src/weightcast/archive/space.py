@@ -63,13 +63,16 @@ class ArchiveSpace:
     def update_capacity(self, total_bytes: int, _used_bytes: int, free_bytes: int) -> None:
         reserve_bytes = min(MAX_FREE_SPACE_RESERVE_BYTES, total_bytes // 16)
         self._max_peak_bytes = total_bytes - reserve_bytes
-        self.capacity_bytes = self.used_bytes + free_bytes - reserve_bytes
         self.peak_bytes = max(self.peak_bytes, min(self.used_bytes, self.limit_bytes))
+        # No version is dropped for the logs' growth, so it takes the reserve before `peak_bytes`.
+        usable_bytes = self.used_bytes + free_bytes
+        retained_bytes = min(self.peak_bytes, usable_bytes - reserve_bytes // 4)
+        self.capacity_bytes = max(usable_bytes - reserve_bytes, retained_bytes)
         if self.configured_limit_bytes is None:
             self._max_peak_bytes = total_bytes // 2
             # The archive grows only while it is smaller than the free space, so origins that share
             # a file system cannot fill it. What other programs write later does not shrink it.
-            self.limit_bytes = max(self.peak_bytes, (self.used_bytes + free_bytes) // 2)
+            self.limit_bytes = max(self.peak_bytes, usable_bytes // 2)
 
     async def free_other_stores(
         self, store: _Store, required_bytes: int, min_store_bytes: int = 0
