@@ -119,3 +119,14 @@ def test_settings_with_an_access_token_are_refused_without_quoting_it(tmp_path):
     with pytest.raises(weightcast.InvalidWeightsError, match="access token") as raised:
         open_directory(tmp_path)
     assert token not in str(raised.value)
+
+
+def test_empty_marker_beside_a_checkpoint_is_no_truncated_weight_file(tmp_path):
+    (tmp_path / "model.ckpt").write_bytes(b"weights")
+    (tmp_path / "model.ckpt.done").touch()
+    open_directory(tmp_path)
+    for suffix in ("index", "meta", "data-00000-of-00001", "onnx"):
+        (path := tmp_path / f"model.ckpt.{suffix}").touch()
+        with pytest.raises(weightcast.InvalidWeightsError, match=f"{suffix} is truncated"):
+            open_directory(tmp_path)
+        path.unlink()

@@ -18,6 +18,7 @@ _MAX_SETTINGS_SIZE = 16 * MIB
 _HUGGING_FACE_TOKEN = re.compile(rb'"(?:hf|api_org)_[A-Za-z]{34}"')
 _ZIP_START = b"PK\3\4"
 _TORCH_FILE_NAME = compile_patterns("*pytorch_model*.bin adapter_model.bin *.pt *.pth")
+_TENSORFLOW_SUFFIX = re.compile(r"\.(index|meta|data-.*)")
 _GGUF_STARTS = (b"GGUF\2\0\0\0", b"GGUF\3\0\0\0")  # Little-endian, versions 2 and 3.
 _GGUF_STRING, _GGUF_ARRAY = 8, 9
 _GGUF_VALUE_SIZES = {0: 1, 1: 1, 2: 2, 3: 2, 4: 4, 5: 4, 6: 4, 7: 1, 10: 8, 11: 8, 12: 8}
@@ -56,6 +57,8 @@ def _lacks_header(name: str, start: bytes) -> bool:
         return len(start) < 8 or not start.startswith(magic)
     if _TORCH_FILE_NAME.match(name):
         return _ZIP_START.startswith(start) or not any(start)
+    if ".ckpt." in name.lower() and not is_weight_file(suffix):  # Or a marker, or a lock file.
+        return not start and _TENSORFLOW_SUFFIX.fullmatch(suffix) is not None
     return not start and suffix != ".distcp"  # A rank without tensors writes an empty one.
 
 
