@@ -8,6 +8,8 @@ import torch
 
 from weightcast.engines.rank.mapping import WeightMapping, map_torch_tensors
 from weightcast.engines.rank_protocol import RankReport, RankRequest
+from weightcast.errors import InvalidWeightsError
+from weightcast.format.model_files import format_names
 from weightcast.patcher.checkpoint import Checkpoint
 from weightcast.patcher.patcher import StagedUpdate
 
@@ -67,12 +69,18 @@ class RankHandler(ABC):
     def _run_request(self, request: RankRequest, is_update: bool, report: RankReport) -> None:
         mapping = self.get_mapping()
         self.check_engine(is_update)
+        if mapping.misaligned_names:
+            raise InvalidWeightsError(
+                "the engine's loader permutes the rows of a weight, but not those of its "
+                f"{format_names(mapping.misaligned_names)}: for scales, exempt these layers from "
+                "quantization with keep_dtype"
+            )
         report.incomplete_names = sorted(mapping.incomplete_names)
         report.unverified_names = sorted(mapping.unverified_names)
         if request.directory is None:
             report.parameter_names = mapping.parameter_names
             report.tensor_shapes = {name: tuple(shape) for name, shape in mapping.shapes.items()}
-            report.unadapted_names = self.list_unadapted_names()
+            report.unadapted_names = [*self.list_unadapted_names(), *mapping.reordered_names]
             return
         preparation = self._prepare_update(request.directory, request.preparation_id)
         _, update, report.missing_names, report.unused_names = preparation

@@ -22,6 +22,7 @@ from weightcast.engines.rank.placements import (
 )
 from weightcast.engines.rank.program import Buffer, Program, view_storage
 from weightcast.engines.rank.proof import prove_updates
+from weightcast.engines.rank.reordering import find_reordered_axes, list_misaligned_names
 from weightcast.engines.rank.tracing import LoadTracer, get_storage_key, suspend_tracing
 from weightcast.engines.tensor_names import is_inert, remove_wrappers
 from weightcast.errors import ConfigurationError, InvalidWeightsError
@@ -90,6 +91,8 @@ class WeightMapping:
         self.incomplete_names: set[str] = set()  # Parameters that the loader did not fill.
         self.unverified_names: set[str] = set()  # State that no update can reach.
         self.duplicated_tensor_names: list[str] = []  # Each fills several parts of a parameter.
+        self.reordered_names: set[str] = set()  # The loader has permuted their rows or columns.
+        self.misaligned_names: list[str] = []  # Row scales or biases that it has not permuted.
         self.placements: list[Placement] = []
         # After each update, these rebuild the kernels' private copies from verified tensors.
         self.refresh_functions: list[Callable[[], None]] = []
@@ -136,6 +139,7 @@ class WeightMapping:
                 for name, tensor, element_count in required
                 if self.tracer.count_written_elements(tensor) < element_count and not is_inert(name)
             }
+            self._record_reordering(tensor for _, tensor, _ in required)
 
     def finish_load(
         self,
@@ -243,6 +247,13 @@ class WeightMapping:
         except BaseException:
             self.tracer.stop()
             raise
+
+    def _record_reordering(self, parameters: Iterable[torch.Tensor]) -> None:
+        buffers = {view.buffer for view in map(self.tracer.find_view, parameters) if view}
+        axes = find_reordered_axes(buffers, self.shapes)
+        self.reordered_names = {name for name, _ in axes}
+        read_shapes = {name: self.shapes[name] for name in sorted(self.tracer.read_tensor_names)}
+        self.misaligned_names = list_misaligned_names(axes, read_shapes)
 
     def _verify_copies(self, parameters: Tensors) -> None:
         """Compare the loader's plain copies with the files, before the engine transforms any."""

@@ -6,6 +6,7 @@ from typing import Any
 import msgspec
 import torch
 from sglang.srt.distributed.communication_op import control_request_barrier
+from sglang.srt.lora.backend.lmhead_mixing import LoRABackendLmHeadMixing
 from sglang.srt.lora.layers import BaseLayerWithLoRA
 from sglang.srt.managers.io_struct import CheckWeightsReqOutput
 from sglang.srt.runtime_context import get_exec, get_model, get_parallel, get_spec
@@ -25,6 +26,12 @@ def _get_rank() -> int:
     parallel = get_parallel()
     replica_index = parallel.dp_rank if parallel.dp_size > 1 else 0
     return int(replica_index * torch.distributed.get_world_size() + torch.distributed.get_rank())
+
+
+def _has_head_batches(backend: Any) -> bool:
+    """Without them, a prefill gives one request's `lm_head` factors to the other requests."""
+    method = type(backend)._prepare_lm_head_batch_info
+    return method is not LoRABackendLmHeadMixing._prepare_lm_head_batch_info
 
 
 class SglangHandler(RankHandler):
@@ -55,7 +62,12 @@ class SglangHandler(RankHandler):
         return self._loader.mapping
 
     def list_unadapted_names(self) -> list[str]:
-        return list_unwrapped_names(self._updater.tp_worker.model_runner.model, BaseLayerWithLoRA)
+        model = self._updater.tp_worker.model_runner.model
+        names = list_unwrapped_names(model, BaseLayerWithLoRA)
+        layers = (module for module in model.modules() if isinstance(module, BaseLayerWithLoRA))
+        if not all(_has_head_batches(layer.lora_backend) for layer in layers):
+            names.append("lm_head.weight")
+        return names
 
     def check_engine(self, is_update: bool) -> None:
         speculation = get_spec()

@@ -178,5 +178,7 @@ def _check_modules_adapted(modules: Collection[str], unadapted_names: Collection
         raise InvalidWeightsError(
             f"the server would not apply the adapter's factors of {format_names(names)}: "
             "start it with --enable-lora, and without --lora-target-modules or with these modules. "
-            "On vLLM, lm_head, kv_b_proj, and k_proj with attention_k_eq_v need merged weights"
+            "These need merged weights: a module whose rows the server's loader permutes; "
+            "on vLLM, lm_head, kv_b_proj, and k_proj with attention_k_eq_v; "
+            "on SGLang, lm_head with a --lora-backend such as torch_native"
         )
