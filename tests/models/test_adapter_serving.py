@@ -20,7 +20,11 @@ from weightcast.config import KIB, MIB
 from weightcast.fleet.adapter_hosts import AdapterHost, AdapterParents
 from weightcast.format.version_data import VersionData, hash_all_chunks
 from weightcast.log import head_watcher
+from weightcast.log.client import LogClient
 from weightcast.log.head_watcher import HeadWatcher
+from weightcast.origin.content.objects.majority_pins import read_pinned_versions
+from weightcast.sessions.client import SessionClient
+from weightcast.sessions.messages import SessionKind
 from weightcast.store.content import ContentStore
 from weightcast.system.mapped_file import MappedFile
 from weightcast.transport.persistent import OriginConnections
@@ -56,12 +60,12 @@ def find_agent(cluster, worker_id: str):
 
 
 class LongRequest:
-    def __init__(self, client, model: str) -> None:
+    def __init__(self, client, model: str, **fields) -> None:
         self.batches = []
-        self.task = asyncio.create_task(self._read_stream(client, model))
+        self.task = asyncio.create_task(self._read_stream(client, model=model, **fields))
 
-    async def _read_stream(self, client, model: str) -> None:
-        async for batch in client.stream("hello", model=model, max_tokens=LONG_TOKEN_COUNT):
+    async def _read_stream(self, client, **fields) -> None:
+        async for batch in client.stream("hello", max_tokens=LONG_TOKEN_COUNT, **fields):
             self.batches.append(batch)
 
     async def wait_for_batch(self, is_expected=lambda batch: True):
@@ -272,6 +276,57 @@ async def test_the_error_names_a_base_that_has_left_the_archive(start_cluster, t
     async with weightcast.Client() as client:
         with pytest.raises(weightcast.GenerationError, match="base of version 1 of model 'math'"):
             await run.generate(client, "math", weight_version=1)
+
+
+@pytest.fixture
+def open_base_pins(monkeypatch):
+    """The versions of the default model's confirmed archive pins, by block ID and index."""
+    versions, write_record = {}, SessionClient.write_record
+
+    async def record_write(client, record, *, is_deleted):
+        await write_record(client, record, is_deleted=is_deleted)
+        is_pin = record.header.kind is SessionKind.ARCHIVE_PIN
+        if is_pin and client._origins.config.model == "default":
+            key = record.header.block_id, record.session_index
+            versions.pop(key, None) if is_deleted else versions.update({key: record.version})
+
+    monkeypatch.setattr(SessionClient, "write_record", record_write)
+    return versions
+
+
+@pytest.mark.parametrize("has_url", [False, True])
+async def test_an_evaluation_session_pins_its_base_until_its_deletion(
+    start_cluster, tmp_path, open_base_pins, has_url
+):
+    archive_url = f"file://{tmp_path}/archive" if has_url else None
+    cluster = start_cluster(agent_count=0, gateway_count=0, archive_url=archive_url)
+    run = AdapterRun(tmp_path)
+    for _ in range(3):
+        run.publish_base()
+    run.publish_adapter("math", ("default", 2))
+    weightcast.remove_tag("adapter.math.2")
+    async with (
+        weightcast.Client() as client,
+        OriginConnections(cluster.config, Role.PUBLISH) as origins,
+    ):
+        cluster_id = (await LogClient(origins).read_settings()).cluster_id
+        async with client.open_session(model="math", weight_version=1):
+            async with client.open_session(model="math", weight_version=1):
+                assert await read_pinned_versions(origins, cluster_id) == {2}
+            assert list(open_base_pins.values()) == [2]
+        assert not open_base_pins
+
+
+async def test_an_evaluation_request_pins_its_base_until_its_end(start_run, open_base_pins):
+    _, run = start_run(agent_count=1, gateway_count=0)
+    run.publish_base()
+    run.publish_adapter("math", ("default", 2))
+    async with weightcast.Client() as client:
+        request = LongRequest(client, "math", weight_version=1)
+        await request.wait_for_batch()
+        assert set(open_base_pins.values()) == {2}
+        assert request.check_output(run) == ("math", 1, 2)
+        await wait_until_async(lambda: not open_base_pins)
 
 
 async def test_a_request_waits_for_the_first_version_of_an_adapter(start_run):

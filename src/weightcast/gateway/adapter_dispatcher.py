@@ -67,7 +67,23 @@ class AdapterDispatcher:
         if self.base.is_draining:
             raise self.base.describe_refusal()
         pin = await self._add_base(await self._select_version(request))
-        return await self.sessions.create_session(pin, request)
+        session = await self.sessions.create_session(pin, request)
+        if session.is_evaluation:  # The base of any other has its tag until the session's end.
+            try:
+                await self.base.sessions.write_base_pin(session, pin.version, is_deleted=False)
+            except GenerationError:
+                with contextlib.suppress(GenerationError):  # No client will learn the ID.
+                    await self.delete_session(session.session_id)
+                raise
+        return session
+
+    async def delete_session(self, session_id: str) -> None:
+        session = await self.sessions.find_session(session_id)
+        await self.sessions.delete_session(session_id)
+        if session is not None and session.is_evaluation:
+            with contextlib.suppress(WeightcastError):  # The pin then expires.
+                if base := (await self._log.read_entry(session.version)).base:
+                    await self.base.sessions.write_base_pin(session, base.version, is_deleted=True)
 
     def _announce_head(self, entry: LogEntry) -> None:
         self._head_changed.set()

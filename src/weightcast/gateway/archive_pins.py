@@ -50,12 +50,17 @@ class ArchivePins:
         self._obsolete_sessions: dict[SessionRecord, None] = {}  # To delete.
 
     @contextlib.asynccontextmanager
-    async def pin_version(self, trajectory: Trajectory) -> AsyncIterator[None]:
-        """Raises RequestRefusedError without a majority. Other versions' ages protect them."""
+    async def pin_version(
+        self, trajectory: Trajectory, *, is_base: bool = False
+    ) -> AsyncIterator[None]:
+        """Raises RequestRefusedError without a majority. Other versions' ages protect them.
+
+        With `is_base`, pin the base of an adapter's request instead of the adapter's version.
+        """
         if not trajectory.is_evaluation:
             yield
             return
-        version = trajectory.get_pin().model_version
+        version = trajectory.get_pin().version if is_base else trajectory.get_pin().model_version
         start_seconds = trajectory.get_pin().created_boot_seconds
         if (settings := self._view.settings) is not None:
             start_seconds -= MAX_SESSION_AGE_SHARE * settings.max_pin_seconds

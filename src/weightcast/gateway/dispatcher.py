@@ -8,7 +8,7 @@ import logging
 import math
 from collections import Counter
 from collections.abc import AsyncIterator, Callable
-from contextlib import asynccontextmanager
+from contextlib import asynccontextmanager, nullcontext
 from dataclasses import dataclass, field
 
 from weightcast.api.requests import (
@@ -157,8 +157,7 @@ class Dispatcher:
             # Heartbeats can miss short requests.
             self._placement.request_holder(version, is_evaluation=True)
         self._reserve_request()
-        archive_pins = adapter_pins or self.sessions.archive_pins
-        task = asyncio.create_task(self._produce(trajectory, session_id, archive_pins))
+        task = asyncio.create_task(self._produce(trajectory, session_id, adapter_pins))
         self._tasks[task] = trajectory
         self._request_counts[trajectory.request.model] += 1
         task.add_done_callback(self._end_task)
@@ -178,6 +177,9 @@ class Dispatcher:
         else:
             pin = await self._probe_admission(constraint)
         return await self.sessions.create_session(pin, constraint)
+
+    async def delete_session(self, session_id: str) -> None:
+        await self.sessions.delete_session(session_id)
 
     async def get_refusal(self) -> GenerationError | None:
         """Return why a new request would be refused, capacity aside, or None."""
@@ -249,10 +251,13 @@ class Dispatcher:
         return probe.get_pin()
 
     async def _produce(
-        self, trajectory: Trajectory, session_id: str | None, archive_pins: ArchivePins
+        self, trajectory: Trajectory, session_id: str | None, adapter_pins: ArchivePins | None
     ) -> None:
         try:
-            async with archive_pins.pin_version(trajectory):
+            async with (
+                self.sessions.archive_pins.pin_version(trajectory, is_base=bool(adapter_pins)),
+                adapter_pins.pin_version(trajectory) if adapter_pins else nullcontext(),
+            ):
                 await self._run_attempts(trajectory, session_id, is_probe=False)
         except GenerationError as error:
             is_new = trajectory.needs_admission and not trajectory.is_evaluation  # An adapter's.

@@ -171,7 +171,7 @@ class DispatcherPool:
 
     async def delete_session(self, session_id: str) -> None:
         dispatcher = await self._select_dispatcher(await self._find_session_model(session_id))
-        await dispatcher.sessions.delete_session(split_session_id(session_id)[1])
+        await dispatcher.delete_session(split_session_id(session_id)[1])
 
     async def _wait_for_first_version(self, model: str, constraint: VersionConstraint) -> None:
         timeout_seconds = self._limits.admission_timeout_seconds

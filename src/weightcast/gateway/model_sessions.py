@@ -2,6 +2,9 @@
 
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
+from hashlib import blake2b
+
+from msgspec.structs import replace
 
 from weightcast.api.requests import SessionRequest
 from weightcast.api.trajectory import Trajectory, TrajectoryPin
@@ -17,7 +20,7 @@ from weightcast.fleet.view import FleetView
 from weightcast.gateway.archive_pins import ArchivePins
 from weightcast.sessions.client import SessionClient
 from weightcast.sessions.messages import SessionKind
-from weightcast.sessions.record import SessionRecord
+from weightcast.sessions.record import BLOCK_ID_BYTES, SessionRecord
 from weightcast.transport.persistent import OriginConnections
 
 
@@ -46,10 +49,29 @@ class ModelSessions:
                 lifetime_seconds=request.lifetime_seconds,
             )
 
-    async def get_session(self, session_id: str) -> SessionRecord:
+    async def write_base_pin(
+        self, adapter_session: SessionRecord, base_version: int, *, is_deleted: bool
+    ) -> None:
+        """Keep `base_version` of this model in the archive for as long as `adapter_session`.
+
+        The pin's block and index follow from the session's, so any gateway can delete it.
+        """
+        header = adapter_session.header
+        block_id = blake2b(header.block_id.encode(), digest_size=BLOCK_ID_BYTES).hexdigest()
+        header = replace(
+            header, block_id=block_id, kind=SessionKind.ARCHIVE_PIN, version=base_version, digest=""
+        )
+        record = replace(adapter_session, header=header)
         with _convert_session_errors():
-            session = await self._client.get_session(session_id)
-        if session is None:
+            await self._client.write_record(record, is_deleted=is_deleted)
+
+    async def find_session(self, session_id: str) -> SessionRecord | None:
+        """Return None for an unknown, deleted or expired session."""
+        with _convert_session_errors():
+            return await self._client.get_session(session_id)
+
+    async def get_session(self, session_id: str) -> SessionRecord:
+        if (session := await self.find_session(session_id)) is None:
             raise _create_session_expired_error(session_id)
         self._check_not_revoked(session.version)
         return session
