@@ -42,7 +42,7 @@ def find_reordered_axes(
 def list_misaligned_names(
     reordered_axes: Collection[tuple[str, int]], shapes: Mapping[str, torch.Size]
 ) -> list[str]:
-    """Return the tensors with one entry per row of a reordered weight that have kept their order."""
+    """Return the row scales and biases that have kept their order, unlike their weight's rows."""
     row_counts = {
         name.rpartition(".")[0]: shapes[name][:1]
         for name, axis in reordered_axes
