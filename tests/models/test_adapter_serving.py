@@ -13,6 +13,7 @@ import weightcast
 from tests.support.adapters import STEP_READ_BYTES, AdapterRun
 from tests.support.cluster import wait_until, wait_until_async
 from tests.support.operations import send_request
+from tests.support.restore import back_up_origin, restore_cluster
 from weightcast.agent.staging import StagedUploads
 from weightcast.broadcast.node import BroadcastNode, NodeKind
 from weightcast.catalog.client import create_model
@@ -193,6 +194,28 @@ async def test_revoking_an_adapter_version_or_its_base_ends_its_requests(start_r
     assert [model.revoked_versions for model in weightcast.list_models()] == [[], [1], [1]]
 
 
+async def test_a_restore_ends_only_the_requests_on_lost_adapter_versions(start_run, tmp_path):
+    cluster, run = start_run(agent_count=1, gateway_count=0, init_arguments=["--lease-seconds=3"])
+    run.publish_adapter("math")
+    backup = back_up_origin(cluster, 0, tmp_path / "backup")
+    async with weightcast.Client() as client:
+        await (kept_request := LongRequest(client, "math")).wait_for_batch()
+        for model in ("math", "code"):
+            await asyncio.to_thread(run.publish_adapter, model)
+        lost_requests = {
+            "version 2 of model 'math'": LongRequest(client, "math", min_weight_version=2),
+            "version 1 of model 'code'": LongRequest(client, "code"),
+        }
+        await asyncio.gather(*(request.wait_for_batch() for request in lost_requests.values()))
+        await asyncio.to_thread(restore_cluster, cluster, backup, 100)
+        for message, request in lost_requests.items():
+            with pytest.raises(weightcast.RequestAbortedError, match=message) as raised:
+                await asyncio.wait_for(request.task, 60)
+            assert raised.value.code == "version_unavailable"
+        await kept_request.wait_for_batch()
+        assert kept_request.check_output(run) == ("math", 1, 1)
+
+
 async def test_the_cache_is_bounded_keeps_pins_and_replaces_damaged_files(start_run):
     limit_bytes = 40 * KIB  # Two adapters of rank 8.
     cluster, run = start_run(
@@ -300,6 +323,7 @@ async def test_an_evaluation_session_pins_its_base_until_its_deletion(
 ):
     archive_url = f"file://{tmp_path}/archive" if has_url else None
     cluster = start_cluster(agent_count=0, gateway_count=0, archive_url=archive_url)
+    wait_until(lambda: all(map(cluster.is_healthy, cluster.origins)))
     run = AdapterRun(tmp_path)
     for _ in range(3):
         run.publish_base()

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import logging
 from collections.abc import Callable, Iterator
 
 from msgspec.structs import replace
@@ -12,6 +13,7 @@ from weightcast.config import ClusterConfig
 from weightcast.errors import (
     ErrorCode,
     GenerationError,
+    ModelNotFoundError,
     RequestAbortedError,
     RequestRefusedError,
     VersionRevokedError,
@@ -22,14 +24,19 @@ from weightcast.format.version_key import VersionReference
 from weightcast.gateway.dispatcher import Dispatcher
 from weightcast.gateway.model_sessions import ModelSessions
 from weightcast.gateway.version_resolver import VersionResolver
+from weightcast.log.client import LogClient
 from weightcast.log.entry import LogEntry, get_version
-from weightcast.log.head_watcher import HeadWatcher
+from weightcast.log.head_watcher import READ_TIMEOUT_SECONDS, HeadWatcher
 from weightcast.sessions.record import SessionRecord
 from weightcast.system.runtime import get_boot_seconds, wait_for_event
+from weightcast.system.tasks import run_all
 from weightcast.transport.persistent import OriginConnections
 from weightcast.transport.router import Role
 
+logger = logging.getLogger(__name__)
+
 _MIN_VERSION_POLL_SECONDS = 1.0
+_RESTORE_CHECK_INTERVAL_SECONDS = 1.0
 
 
 class AdapterDispatcher:
@@ -43,12 +50,14 @@ class AdapterDispatcher:
         self._log = HeadWatcher(origins, self._announce_head)
         self.resolver = VersionResolver(origins, None)
         self.sessions = ModelSessions(origins, base.view, self._log.check_not_revoked)
+        self._first_cluster_id = base.view.cluster_id
+        self._cancel_functions: dict[Trajectory, Callable[[], object]] = {}
 
     async def run(self) -> None:
         """Close everything when cancelled."""
         async with self._origins:
             try:
-                await self.sessions.archive_pins.run()
+                await run_all([self.sessions.archive_pins.run(), self._abort_lost_requests()])
             finally:
                 await self.resolver.close()
                 await self.sessions.close()
@@ -61,7 +70,9 @@ class AdapterDispatcher:
             trajectory.pin = await self._select_version(trajectory.request.constraint)
             trajectory.needs_admission = True
         trajectory.pin = await self._add_base(trajectory.get_pin())
-        return await self.base.start(trajectory, session_id, self.sessions.archive_pins)
+        cancel = await self.base.start(trajectory, session_id, self.sessions.archive_pins)
+        self._cancel_functions[trajectory] = cancel
+        return cancel
 
     async def create_session(self, request: SessionRequest) -> SessionRecord:
         if self.base.is_draining:
@@ -84,6 +95,44 @@ class AdapterDispatcher:
             with contextlib.suppress(WeightcastError):  # The pin then expires.
                 if base := (await self._log.read_entry(session.version)).base:
                     await self.base.sessions.write_base_pin(session, base.version, is_deleted=True)
+
+    async def _abort_lost_requests(self) -> None:
+        """Hosts follow only the base's log, so they miss a restore that loses an adapter."""
+        confirmations: set[tuple[str, VersionReference]] = set()  # With the cluster's ID.
+        while True:
+            await asyncio.sleep(_RESTORE_CHECK_INTERVAL_SECONDS)
+            self._cancel_functions = {
+                item: cancel for item, cancel in self._cancel_functions.items() if not item.is_done
+            }
+            if (cluster_id := self.base.view.cluster_id) in ("", self._first_cluster_id):
+                continue
+            adapters = filter(None, (item.get_pin().adapter for item in self._cancel_functions))
+            keys = {(cluster_id, adapter) for adapter in adapters}
+            confirmations &= keys
+            for key in keys - confirmations:
+                try:
+                    await self._check_log_entry(key[1])
+                except (VersionUnavailableError, ModelNotFoundError) as error:
+                    self._abort_requests(key[1], str(error))
+                except WeightcastError as error:
+                    logger.info("cannot read the log: model=%s error=%r", self._model, str(error))
+                    break
+                else:
+                    confirmations.add(key)
+
+    async def _check_log_entry(self, adapter: VersionReference) -> None:
+        """It reads from a majority, because `_log` may have the previous cluster's entries."""
+        log = LogClient(self._origins)
+        entry = await log.read_entry(adapter.version, timeout_seconds=READ_TIMEOUT_SECONDS)
+        if entry.digest != adapter.digest:
+            raise VersionUnavailableError(f"it now has digest={entry.digest}")
+
+    def _abort_requests(self, adapter: VersionReference, cause: str) -> None:
+        message = f"the log has lost version {adapter.version} of model {self._model!r}: {cause}"
+        for trajectory, cancel in self._cancel_functions.items():
+            if trajectory.get_pin().adapter == adapter:
+                trajectory.fail(RequestAbortedError(message, ErrorCode.VERSION_UNAVAILABLE))
+                cancel()
 
     def _announce_head(self, entry: LogEntry) -> None:
         self._head_changed.set()
