@@ -270,6 +270,11 @@ def test_argument_that_quotes_the_end_of_its_call_is_not_truncated(start, end):
         ({"type": "integer"}, "7.0", '{"a":7.0}'),
         ({"type": "integer", "nullable": True}, "None", '{"a":null}'),
         ({"type": "int"}, "7", '{"a":7}'),
+        ({"anyOf": [{}, {"type": "null"}]}, "[7]", '{"a":[7]}'),  # Pydantic's `Any | None`.
+        ({"anyOf": [{}, {"type": "null"}]}, "seven", '{"a":"seven"}'),
+        ({"oneOf": [{"required": ["b"]}, {"type": "null"}]}, '{"b": 7}', '{"a":{"b":7}}'),
+        ({"anyOf": [{"type": "integer"}, {"type": "null"}]}, "seven", None),
+        ({"type": "integer", "anyOf": [{"minimum": 1}, {"maximum": -1}]}, "seven", None),
         ({"type": "integer"}, "seven", None),
         ({"type": "integer"}, "true", None),
         ({"type": "number"}, "1e999", None),
@@ -284,3 +289,12 @@ def test_argument_has_a_type_of_its_schema_or_stays_content(schema, value, expec
     tools = [{"name": "run", "parameters": {"properties": {"a": schema}}}]
     message = extract_tool_calls(text, tools, is_whole=True)
     assert message == (("", [("run", expected)]) if expected else (text, []))
+
+
+@pytest.mark.parametrize(("other_schema", "call_count"), [({}, 1), ({"type": "null"}, 0)])
+def test_top_level_alternative_without_a_type_allows_any_argument(other_schema, call_count):
+    text = "<tool_call><function=run><parameter=a>[7]</parameter></function></tool_call>"
+    alternatives = [{"properties": {"a": schema}} for schema in ({"type": "integer"}, other_schema)]
+    parameters = {"properties": {"a": {"description": "?"}}, "anyOf": alternatives}
+    _, calls = extract_tool_calls(text, [{"name": "run", "parameters": parameters}], is_whole=True)
+    assert calls == [("run", '{"a":[7]}')] * call_count

@@ -27,6 +27,7 @@ _PARAMETER_START = re.compile(r"\s*<parameter=([^>\s]+)>\n?(.*?)\n?", re.DOTALL)
 _NAME_AND_PAIRS = re.compile(r"([\w.-]+)\s*(<arg_key>.*)?", re.DOTALL)
 _PAIR_START = re.compile(r"\s*<arg_key>([^<]*)</arg_key>\s*<arg_value>(.*)", re.DOTALL)
 _PYTHON_CONSTANTS = {"True": True, "False": False, "None": None}  # As a template prints them.
+_TYPE_KEYWORDS = frozenset({"type", "enum", "const"})
 _JSON_TYPES: dict[str, tuple[type, ...]] = {
     "array": (list,),
     "boolean": (bool,),
@@ -185,11 +186,13 @@ def _parse_call(
         raise ValueError(f"an argument of function={match[1]!r} is malformed")
     root = functions.get(match[1], ToolFunction()).parameters or {}
     schemas: dict[str, list[Any]] = {}  # By argument.
+    top_level = root.get("properties", {})
     for item in _iterate_schemas(root, root):
         for name, schema in msgspec.convert(item.get("properties", {}), dict[str, Any]).items():
-            # A top-level type narrows the others.
-            if item is root or not _has_type(root.get("properties", {}).get(name), root):
+            # A top-level type narrows the others. Without one, the others decide.
+            if (item is root) == _has_type(top_level.get(name), root):
                 schemas.setdefault(name, []).append(schema)
+    schemas = {name: [schema] for name, schema in top_level.items()} | schemas
     arguments = {name: _convert_value(value, schemas.get(name), root) for name, value in pairs}
     return _create_call(match[1], arguments)
 
@@ -228,21 +231,26 @@ def _parse_literal(text: str) -> Any:
 
 
 def _list_allowed_types(schemas: list[Any], root: dict[str, Any]) -> set[type]:
-    """The result is empty if `schemas` name no type, or one that JSON Schema lacks."""
+    """The result is empty if an alternative names no type, or one that JSON Schema lacks."""
     types: set[type] = set()
-    is_nullable = False
+    is_nullable, alternatives = False, list(schemas)
     for item in _iterate_schemas(schemas, root):
+        for members in map(item.get, ("anyOf", "oneOf")):
+            if isinstance(members, list) and not item.keys() & _TYPE_KEYWORDS:
+                alternatives += members
         types.update(map(type, _list_values(item) or ()))
         is_nullable |= item.get("nullable") is True  # As transformers describes an Optional.
         if isinstance(name := item.get("type"), str):
             if name not in _JSON_TYPES:
                 return set()
             types.update(_JSON_TYPES[name])
+    if not all(_has_type(alternative, root) for alternative in alternatives):
+        return set()
     return types | {type(None)} if types and is_nullable else types
 
 
 def _has_type(schema: Any, root: dict[str, Any]) -> bool:
-    return any(item.keys() & {"type", "enum", "const"} for item in _iterate_schemas(schema, root))
+    return any(item.keys() & _TYPE_KEYWORDS for item in _iterate_schemas(schema, root))
 
 
 def _allows_string(text: str, schema: dict[str, Any]) -> bool:
