@@ -19,6 +19,7 @@ from weightcast.archive.store import ArchiveStore
 from weightcast.errors import (
     ChecksumMismatchError,
     InsufficientSpaceError,
+    NotReadyError,
     VersionUnavailableError,
     WeightcastError,
 )
@@ -138,7 +139,13 @@ class ArchiveRefill:
         )
 
     def list_missing_versions(self, last_version: int) -> list[int]:
-        """Return those up to `last_version` that are not here, but for older ones that are lost."""
+        """Return those up to `last_version` that are not here, but for older ones that are lost.
+
+        Raise NotReadyError until enough peers have answered: a majority stores a tagged version.
+        """
+        if not self._progress.is_log_current():
+            raise NotReadyError("the origin has not caught up with a majority of the origins")
+        self._retention.update_horizon()  # A tag may be newer than the last periodic update.
         contact_seconds = self._progress.get_contact_seconds()
         return [
             version

@@ -26,7 +26,7 @@ class ArchiveRetention:
         tracker: HorizonTracker,
         get_upload_ids: Callable[[], Collection[str]],
     ) -> None:
-        self.horizon = tracker.horizon
+        self.horizon, self.update_horizon = tracker.horizon, tracker.update_horizon
         self.first_fitting_version = 1  # Earlier versions do not fit within the limit.
         self.publisher_head_version = 0  # When the latest upload began.
         self._fitting_limit_bytes = 0  # The limit at which `first_fitting_version` was set.
