@@ -7,7 +7,7 @@
 **Cause.** Retention measured the space for the next upload against the free disk space. The program took whatever an origin freed.
 
 **Fix.** Versions are dropped only against the nominal limit, which other programs cannot lower, and which now includes the space reserved for the next upload. The default limit of a `file://` archive includes it too.
-A disk that fills during a publish, or within 0.5 s of it, can still cost the space of one version. So can the start of an origin whose `file://` archive is on a full disk.
+A `file://` archive whose disk fills during a publish, or is full when an origin starts, can still lose the space of one version.
 
 **Cost.** If other files grow into the archive's space for good, an origin refuses uploads until the operator frees space or lowers `--archive-limit-bytes`. That includes a limit above the disk's size.
 

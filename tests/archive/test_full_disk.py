@@ -59,6 +59,27 @@ async def test_full_disk_refuses_uploads_and_drops_no_version(
     assert len(store.packs) >= len(update_ids)
 
 
+@pytest.mark.parametrize("limit_bytes", [None, 14 * MIB, 2 * DISK_BYTES])
+@pytest.mark.parametrize("is_full_copy_due", [False, True])
+async def test_disk_that_fills_during_a_publish_drops_no_version(
+    tmp_path, disk, limit_bytes, is_full_copy_due
+):
+    log, store = FakeLog(), open_store(tmp_path, limit_bytes)
+    retention = create_retention(log, store)
+    await publish_versions(log, store, retention, 8)
+    await retention.free_space(MIB)
+    update_id = await store_upload(store)
+
+    disk.is_full = True
+    await retention.run_periodic_work()
+    log.append_entry(update_id)
+    await retention.run_periodic_work()
+    if is_full_copy_due:
+        await retention.drop_old_versions(2 * MIB)
+
+    assert set(store.packs) == set(log.update_ids)
+
+
 async def test_lower_limit_frees_a_full_disk(tmp_path, disk):
     log, store = FakeLog(), open_store(tmp_path)
     await publish_versions(log, store, create_retention(log, store), 10)

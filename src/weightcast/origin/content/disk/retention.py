@@ -93,6 +93,10 @@ class ArchiveRetention:
         No version is dropped for space that other programs have taken from the archive.
         """
         store = self._store
+        # After this write, periodic work frees space for a full copy and for the next upload.
+        # Other programs may have taken it by then.
+        pack_bytes = required_bytes + required_bytes // 16  # With its tables and headers.
+        store.space.record_reservation(pack_bytes + 2 * max(required_bytes, self.get_head_size()))
         await self._wait_for_pins(required_bytes)
         await store.space.free_other_stores(store, required_bytes, store.used_bytes)
         if get_version(self._log.head) < self.publisher_head_version:
