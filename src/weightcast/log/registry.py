@@ -10,6 +10,7 @@ from weightcast.errors import ConfigurationError, LimitExceededError, VersionUna
 from weightcast.log.entry import ClusterSettings
 
 MAX_TAG_COUNT = 1024  # An origin writes all of them with each vote.
+MAX_TEMPORARY_TAG_COUNT = 64  # Beyond MAX_TAG_COUNT, for moves in progress.
 MAX_TAG_NAME_LENGTH = 128
 MAX_KEEP_EVERY = 1 << 31
 LATEST_VERSION_NAME = "latest"
@@ -42,14 +43,16 @@ class Registry(msgspec.Struct, frozen=True, omit_defaults=True):
             )
         return version
 
-    def set_tag(self, name: str, version: int, *, may_move: bool) -> "Registry":
+    def set_tag(
+        self, name: str, version: int, *, may_move: bool, is_temporary: bool = False
+    ) -> "Registry":
         tags = dict(self.tags)
         if tags.get(name, version) != version and not may_move:
             raise ConfigurationError(
                 f"the tag {name!r} already names version {tags[name]}; to move it to version "
                 f"{version}, add --move (in Python, move=True)"
             )
-        if name not in tags and len(tags) >= MAX_TAG_COUNT:
+        if name not in tags and len(tags) >= MAX_TAG_COUNT + MAX_TEMPORARY_TAG_COUNT * is_temporary:
             raise LimitExceededError(
                 f"the model already has {MAX_TAG_COUNT} tags: remove one with `weightcast untag`"
             )

@@ -56,7 +56,12 @@ async def commit_tag(
             added_name = temporary_name
         else:
             added_name = name if current_version is None else None
-        return registry.set_tag(added_name or name, entry.version, may_move=False)
+        return registry.set_tag(
+            added_name or name,
+            entry.version,
+            may_move=False,
+            is_temporary=added_name == temporary_name,
+        )
 
     def undo_tag(registry: Registry) -> Registry:
         if added_name is None or (added_name, entry.version) not in registry.tags:
