@@ -192,3 +192,30 @@ async def test_rollout_may_truncate_convert_and_extend_its_turns(loop):
         return [edited, TurnRecord([1], [7], output_mask=[0])]
 
     assert await loop.run_group(0, edit_turn) == SAMPLES
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a shared task's abort counts for its first group"
+)
+async def test_abort_that_a_shared_task_catches_drops_the_group_that_it_serves(loop):
+    futures, tasks = asyncio.Queue(), []
+
+    async def serve_turn():
+        future = await futures.get()
+        with contextlib.suppress(Exception):
+            await loop.generate_one_turn(ABORTED_PROMPT)
+        future.set_result([])
+
+    async def start_shared_task():
+        tasks.append(asyncio.create_task(serve_turn()))
+        return []
+
+    async def request_turn():
+        if tasks[0].done():
+            return []
+        futures.put_nowait(future := asyncio.Future())
+        return await future
+
+    await asyncio.create_task(loop._generate_and_score_environment(start_shared_task, [], 0, None))
+    with contextlib.suppress(ConfigurationError):
+        assert await loop.run_group(1, request_turn) == []
