@@ -176,6 +176,47 @@ def test_storage_has_tags_and_settings_for_readers_and_the_next_cluster(start_cl
     assert [item.tags for item in weightcast.find_versions(archive_url=url)] == [(), ("reference",)]
 
 
+def test_next_cluster_continues_max_pin_seconds_from_init(start_cluster, tmp_path):
+    def start_next_cluster(*options):
+        url, arguments = f"file://{tmp_path}/archive", ["--lease-seconds=1", *options]
+        return start_cluster(
+            agent_count=0, gateway_count=0, archive_url=url, init_arguments=arguments
+        )
+
+    for options, expected_seconds in [
+        (["--max-pin-seconds=3600"], 3600),
+        ([], 3600),
+        (["--max-pin-seconds=1800"], 1800),
+        ([], 1800),
+    ]:
+        cluster = start_next_cluster(*options)
+        with weightcast.Publisher(model="policy") as publisher:
+            publisher.publish(create_weights(1))
+        for model in ("default", "policy"):
+            assert weightcast.read_settings(model=model)["max_pin_seconds"] == expected_seconds
+        for origin in cluster.origins:
+            origin.terminate()
+
+
+def test_init_prints_the_max_pin_seconds_in_force(start_cluster):
+    cluster = start_origins(start_cluster, None)
+    weightcast.update_settings(max_pin_seconds=3600)
+    assert " max_pin_seconds=3600 " in run_successfully(cluster, "init")
+
+
+def test_tag_moves_in_a_model_with_the_most_tags(start_cluster, monkeypatch):
+    monkeypatch.setattr("weightcast.log.registry.MAX_TAG_COUNT", 1)
+    start_origins(start_cluster, None)
+    publish_versions([1, 2])
+    weightcast.tag_version(1, "best")
+
+    weightcast.tag_version(2, "best", move=True)
+
+    assert weightcast.list_tags() == {"best": 2}
+    with pytest.raises(weightcast.LimitExceededError, match="already has 1 tags"):
+        weightcast.tag_version(2, "new", move=True)
+
+
 @pytest.mark.parametrize("has_url", [False, True])
 @pytest.mark.parametrize("name", ["best", "new"])
 def test_tag_that_is_paused_until_its_version_is_dropped_changes_nothing(

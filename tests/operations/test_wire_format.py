@@ -24,7 +24,7 @@ FINGERPRINTS = {
     6: "a90f9545716d0bd6",
     7: "77011b1e74702c3e",
     8: "50ca94e35f451ec4",
-    9: "d8a02781ca9fa441",
+    9: "e3fd18e3a1f3f56f",
 }
 OTHER_MODULES = (
     "fleet.adapter_hosts",

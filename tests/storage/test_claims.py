@@ -174,7 +174,7 @@ def test_cluster_that_stopped_on_a_full_storage_blocks_no_rollback(start_archive
     wait_until(lambda: has_removed)
     origin_proxy.fault = lambda request, forward: forward()
     assert not holds.list_active_removers(old.bucket)
-    new = start_archive("--lease-seconds=1", origin_count=1)
+    new = start_archive("--max-pin-seconds=900", "--lease-seconds=1", origin_count=1)
     new.weights = dict(old.weights)
     new.publish_dense()
     assert weightcast.roll_back_to(2).version == 7  # It is older than the latest four.

@@ -155,7 +155,7 @@ def test_a_killed_cluster_blocks_only_the_version_that_it_was_removing(start_arc
     # Otherwise `init` watches them for 7 s.
     old.bucket.remove_objects("heartbeats", list(old.bucket.list_objects("heartbeats")))
 
-    start_archive("--lease-seconds=1", origin_count=1)
+    start_archive("--max-pin-seconds=900", "--lease-seconds=1", origin_count=1)
 
     assert [weightcast.roll_back_to(version).version for version in (1, 2)] == [8, 9]
     with pytest.raises(weightcast.VersionUnavailableError):  # The origin may be only paused.

@@ -306,7 +306,8 @@ def test_a_new_cluster_keeps_the_ages_of_the_versions(start_archive):
     wait_until(lambda: b'"head_version":6' in (old.bucket.read_object("retention.json") or b""))
     old.kill_cluster()
     old.bucket.remove_objects("heartbeats", list(old.bucket.list_objects("heartbeats")))
-    assert read_first_protected_version(start_archive(origin_count=1)) in (2, 3)
+    new = start_archive("--max-pin-seconds=900", origin_count=1)
+    assert read_first_protected_version(new) in (2, 3)
 
 
 def test_an_expired_token_is_a_configuration_error(proxy, archive_url):

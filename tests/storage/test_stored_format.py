@@ -13,7 +13,13 @@ from msgspec.structs import replace
 import weightcast
 from weightcast.archive.fetch import fetch_version
 from weightcast.archive.objects.bucket import Bucket
-from weightcast.archive.objects.log import ArchivedLog, LogRecord
+from weightcast.archive.objects.log import (
+    ArchivedLog,
+    Claim,
+    Generation,
+    LogRecord,
+    PredecessorState,
+)
 from weightcast.config import ClusterConfig
 from weightcast.errors import ConfigurationError
 from weightcast.format.digest import DIGEST_SIZE
@@ -69,6 +75,26 @@ def test_earlier_release_can_read_the_claim_that_fences_it(tmp_path):
     assert ArchivedLog(bucket).append_record(claim) == claim
     stored = msgspec.msgpack.decode(bucket.read_object("log/000000000001")[DIGEST_SIZE:])
     assert stored["format_version"] == 1 and stored["cluster_id"] != "cluster"
+
+
+def create_claim_record(number, predecessor_id):
+    claim = Claim(("origin",), PredecessorState.UNKNOWN, predecessor_id, False, 60.0, 900.0, 0)
+    return LogRecord(number, "cluster", 0, None, Generation(number, "origin"), claim)
+
+
+@pytest.mark.parametrize(
+    ("number", "predecessor_id", "expected_format_version"),
+    [(1, None, 3), (7, "1-origin", 3), (7, None, 1)],
+    ids=["empty_archive", "after_generation", "after_earlier_format"],
+)
+def test_earlier_release_can_read_only_a_claim_that_may_have_to_fence_it(
+    tmp_path, number, predecessor_id, expected_format_version
+):
+    """Its `init` refuses an archive whose last record has format 3, and takes over any other."""
+    (bucket := Bucket(tmp_path.as_uri())).create_directory()
+    record = create_claim_record(number, predecessor_id)
+    assert ArchivedLog(bucket).append_record(record) == record
+    assert read_format_version(bucket, number) == expected_format_version
 
 
 @pytest.mark.parametrize(

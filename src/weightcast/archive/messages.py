@@ -75,6 +75,7 @@ class PrepareStorage(Struct, frozen=True):
 
 class StoragePrepared(Struct, frozen=True):
     min_next_version: int  # From the archive's last restore.
+    max_pin_seconds: float = 0.0  # From the `init` of the archive's last cluster. 0: unknown.
 
 
 class RestoreArchive(Struct, frozen=True):

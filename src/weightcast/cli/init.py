@@ -126,17 +126,24 @@ def run_init(
     check_options = partial(_check_options, given, archive_url, next_version)
     settings, is_restored = uvloop.run(
         _initialize(
-            config, proposed, check_options, head_versions, accept_data_loss, timeout_seconds
+            config,
+            proposed,
+            check_options,
+            head_versions,
+            accept_data_loss,
+            timeout_seconds,
+            inherits_pin_seconds=max_pin_seconds is None,
         )
     )
     is_new = settings.cluster_id == proposed.cluster_id
     if archive_url and is_new and (max_pin_seconds or keep_every is not None):
         uvloop.run(_override_settings(config, max_pin_seconds, keep_every, timeout_seconds))
+    pin_seconds = uvloop.run(_read_pin_seconds(config, settings, timeout_seconds))
     outcome = "Initialized" if is_new else "Already initialized"
     print(
         f"{'Restored' if is_restored else outcome}: "
         f"cluster_id={settings.cluster_id} origin_count={settings.origin_count} "
-        f"lease_seconds={settings.lease_seconds:g} max_pin_seconds={settings.max_pin_seconds:g} "
+        f"lease_seconds={settings.lease_seconds:g} max_pin_seconds={pin_seconds:g} "
         f"min_lease_seconds={settings.min_lease_seconds:g}"
         + (f" archive_url={settings.archive_url}" if settings.archive_url else "")
     )
@@ -170,6 +177,19 @@ def _check_options(
         )
 
 
+async def _read_pin_seconds(
+    config: ClusterConfig, settings: "ClusterSettings", timeout_seconds: float
+) -> float:
+    """Return the default model's `max_pin_seconds`, which `config set` may have changed."""
+    from weightcast.log.client import LogClient
+    from weightcast.transport.persistent import OriginConnections
+    from weightcast.transport.router import Role
+
+    async with OriginConnections(config, Role.PUBLISH) as origins:
+        registry = await LogClient(origins).read_registry(timeout_seconds=timeout_seconds)
+    return registry.apply_settings(settings).max_pin_seconds
+
+
 async def _override_settings(
     config: ClusterConfig,
     max_pin_seconds: float | None,
@@ -199,6 +219,8 @@ async def _initialize(
     head_versions: dict[str, int],
     accept_data_loss: bool,
     timeout_seconds: float,
+    *,
+    inherits_pin_seconds: bool,
 ) -> tuple["ClusterSettings", bool]:
     """Return the settings, and whether a restore was completed."""
     from weightcast.archive.objects.setup import declare_restore, prepare_storage, wait_for_claim
@@ -226,7 +248,9 @@ async def _initialize(
         ):
             check_options(stored)
         elif proposed.archive_url:
-            proposed = await prepare_storage(connections, proposed, timeout_seconds)
+            proposed = await prepare_storage(
+                connections, proposed, timeout_seconds, inherits_pin_seconds=inherits_pin_seconds
+            )
             if proposed.restored_version:
                 origin = next(iter(connections))
                 await declare_restore(origin, proposed, head_versions, timeout_seconds, report_wait)

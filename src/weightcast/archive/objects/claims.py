@@ -11,6 +11,7 @@ from weightcast.archive.objects.ballast import create_with_ballast, write_with_b
 from weightcast.archive.objects.bucket import REGISTRATION_PREFIX, Bucket
 from weightcast.archive.objects.log import ArchivedLog, LogRecord
 from weightcast.errors import ChecksumMismatchError, ConfigurationError
+from weightcast.log.restore_entry import get_restore_request_id
 
 
 def register_cluster(bucket: Bucket, cluster_id: str) -> None:
@@ -57,6 +58,24 @@ def check_archive_identity(bucket: Bucket, cluster_id: str, last: LogRecord | No
         f"the archive {bucket.url} has no registration of {cluster_id=!s}, so it was moved, "
         "removed or replaced: put the original back, or stop this cluster"
     )
+
+
+def read_initial_pin_seconds(bucket: Bucket) -> float:
+    """Return `initial_pin_seconds` of the last generation's claim, or 0 without an intact one."""
+    log = ArchivedLog(bucket)
+    with contextlib.suppress(ChecksumMismatchError):
+        record = log.find_last_record()
+        while record and record.generation is None and _is_restore_record(record):
+            record = log.read_record(record.number - 1)
+        if record and record.generation:
+            claim = log.read_record(record.generation.number).claim
+            return claim.initial_pin_seconds if claim else 0.0
+    return 0.0
+
+
+def _is_restore_record(record: LogRecord) -> bool:
+    entry = record.entry
+    return entry is not None and entry.request_id == get_restore_request_id(record.cluster_id)
 
 
 def append_claim(bucket: Bucket, record: LogRecord) -> None:

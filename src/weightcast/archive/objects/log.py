@@ -57,6 +57,7 @@ class Claim(msgspec.Struct, frozen=True):
     lease_seconds: float
     max_pin_seconds: float
     unfenced_version: int  # The highest that an UNKNOWN predecessor, however early, can serve.
+    initial_pin_seconds: float = 0.0  # The cluster's `max_pin_seconds` from `init`. 0: unknown.
 
     @property
     def stopped_predecessor_id(self) -> str | None:
@@ -226,8 +227,13 @@ class ArchivedLog:
 
 
 def _encode_record(record: LogRecord) -> bytes:
-    """To a paused origin that reads only formats 1 and 2, a claim looks like another cluster's."""
-    if record.entry is None:
+    """To a paused origin that reads only formats 1 and 2, a claim looks like another cluster's.
+
+    No such origin owns an empty archive, or one with a generation. There a claim has the present
+    format, so that an earlier release's `init` refuses the archive instead of taking it over.
+    """
+    has_present_format = record.claim and (record.number == 1 or record.claim.predecessor_id)
+    if record.entry is None and not has_present_format:
         record = replace(
             record, cluster_id=f"{record.cluster_id}.{record.number}", format_version=1
         )

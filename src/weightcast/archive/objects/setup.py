@@ -27,12 +27,21 @@ RETRY_DELAY_SECONDS = 0.1
 
 
 async def prepare_storage(
-    origins: Iterable[PersistentConnection], settings: ClusterSettings, timeout_seconds: float
+    origins: Iterable[PersistentConnection],
+    settings: ClusterSettings,
+    timeout_seconds: float,
+    *,
+    inherits_pin_seconds: bool = False,
 ) -> ClusterSettings:
-    """Return `settings` with the archive's `min_next_version`, or raise. No origin has them yet."""
+    """Return `settings` with the archive's `min_next_version`, or raise. No origin has them yet.
+
+    With `inherits_pin_seconds`, they also get the previous cluster's `max_pin_seconds`, if any.
+    """
     request = PrepareStorage(settings.archive_url, settings.cluster_id)
     replies = await _call_each(origins, request, StoragePrepared, timeout_seconds)
     version = max(settings.restored_version, *(reply.min_next_version for reply in replies))
+    if inherits_pin_seconds and (pin_seconds := max(reply.max_pin_seconds for reply in replies)):
+        settings = msgspec.structs.replace(settings, max_pin_seconds=pin_seconds)
     return msgspec.structs.replace(settings, min_next_version=version)
 
 

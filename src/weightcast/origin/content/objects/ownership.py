@@ -201,6 +201,7 @@ class Ownership:
             unfenced_version=previous.unfenced_version
             if previous and is_known
             else tail.head_version,
+            initial_pin_seconds=settings.max_pin_seconds,
         )
         generation = Generation(tail.number + 1, self.incarnation)
         return LogRecord(

@@ -120,7 +120,10 @@ class StorageService:
             await asyncio.to_thread(check_model_archives, bucket)
             await self._register_cluster(bucket, message.cluster_id)
         await asyncio.to_thread(claims.check_registration, bucket, message.cluster_id)
-        return messages.StoragePrepared(await asyncio.to_thread(read_min_next_version, bucket))
+        return messages.StoragePrepared(
+            await asyncio.to_thread(read_min_next_version, bucket),
+            await asyncio.to_thread(claims.read_initial_pin_seconds, bucket),
+        )
 
     async def _restore_archive(
         self, connection: Connection, message: messages.RestoreArchive
