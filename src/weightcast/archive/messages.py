@@ -76,6 +76,7 @@ class PrepareStorage(Struct, frozen=True):
 class StoragePrepared(Struct, frozen=True):
     min_next_version: int  # From the archive's last restore.
     max_pin_seconds: float = 0.0  # From the `init` of the archive's last cluster. 0: unknown.
+    may_have_lost_models: bool = False  # From the archive's last restore.
 
 
 class RestoreArchive(Struct, frozen=True):
@@ -86,6 +87,7 @@ class RestoreArchive(Struct, frozen=True):
     next_version: int
     head_versions: dict[str, int]  # By model. The others serve their newest version.
     should_write: bool  # Otherwise the origin only checks the request.
+    may_have_lost_models: bool = True
 
 
 class RestorePlan(Struct, frozen=True):

@@ -2,7 +2,8 @@
 
 import asyncio
 from collections import Counter
-from collections.abc import Iterable
+
+from msgspec.structs import replace
 
 from weightcast.catalog import operations
 from weightcast.catalog.messages import (
@@ -78,6 +79,7 @@ class ModelCatalog:
 
     def __init__(self, config: ClusterConfig) -> None:
         self.models: dict[str, ModelSummary] = {}  # Only a restore removes one.
+        self.may_have_lost_models = False
         self.has_synced = asyncio.Event()  # A majority has sent its models.
         self._cluster_id = ""  # That a majority has last agreed on.
         self._tables: dict[str, tuple[str, dict[str, ModelSummary]]] = {}  # By origin.
@@ -89,7 +91,7 @@ class ModelCatalog:
     async def refresh(self, timeout_seconds: float) -> None:
         """Afterward `models` has every publish that had returned before the call."""
         catalog = await read_catalog(self._origins, timeout_seconds)
-        self._merge_models(catalog.cluster_id, catalog.models)
+        self._merge_models(catalog)
 
     def close(self) -> None:
         self._origins.close()
@@ -100,16 +102,17 @@ class ModelCatalog:
         self._tables[connection.peer][1].update((model.name, model) for model in update.models)
         origin_counts = Counter(cluster_id for cluster_id, _ in self._tables.values())
         if update.cluster_id == self._cluster_id:
-            self._merge_models(update.cluster_id, update.models)
+            self._merge_models(update)
         elif origin_counts[update.cluster_id] >= self._origins.config.majority_count:
             tables = [table for key, table in self._tables.values() if key == update.cluster_id]
-            self._merge_models(update.cluster_id, [m for table in tables for m in table.values()])
+            self._merge_models(replace(update, models=[m for t in tables for m in t.values()]))
 
-    def _merge_models(self, cluster_id: str, summaries: Iterable[ModelSummary]) -> None:
-        if cluster_id != self._cluster_id:
-            self._cluster_id = cluster_id
+    def _merge_models(self, update: CatalogUpdate) -> None:
+        if update.cluster_id != self._cluster_id:
+            self._cluster_id = update.cluster_id
+            self.may_have_lost_models = update.may_have_lost_models
             self.models.clear()
-        for summary in summaries:
+        for summary in update.models:
             known = self.models.get(summary.name, summary)
             self.models[summary.name] = operations.merge_summaries([summary, known])
         self.has_synced.set()

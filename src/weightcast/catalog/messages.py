@@ -55,3 +55,4 @@ class WatchCatalog(msgspec.Struct, frozen=True):
 class CatalogUpdate(msgspec.Struct, frozen=True):
     cluster_id: str  # Of the default model.
     models: list[ModelSummary]
+    may_have_lost_models: bool = False  # See ClusterSettings. It is constant for a `cluster_id`.

@@ -86,7 +86,8 @@ def read_catalog(origin_count: int) -> Operation[CatalogUpdate]:
 
     A model that no majority serves delays the result only until the other origins have answered.
     """
-    quorum = Quorum((yield from read_settings(origin_count)))
+    settings = yield from read_settings(origin_count)
+    quorum = Quorum(settings)
 
     def merge_replies(replies: dict[int, CatalogUpdate]) -> list[ModelSummary]:
         updates = [item for item in replies.values() if item.cluster_id == quorum.cluster_id]
@@ -109,5 +110,5 @@ def read_catalog(origin_count: int) -> Operation[CatalogUpdate]:
     while True:
         replies = yield from run_round(ReadCatalog(), CatalogUpdate, quorum.indexes, is_complete)
         if models := merge_replies(replies):
-            return CatalogUpdate(quorum.cluster_id, models)
+            return CatalogUpdate(quorum.cluster_id, models, settings.may_have_lost_models)
         yield Backoff("no majority of the origins answered")

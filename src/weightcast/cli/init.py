@@ -13,6 +13,7 @@ import typer
 from weightcast.cli.options import (
     HeadVersionsOption,
     NewArchiveUrlOption,
+    OnlyDefaultModelOption,
     OriginsOption,
     parse_head_versions,
 )
@@ -82,6 +83,7 @@ def run_init(
         ),
     ] = None,
     head_version: HeadVersionsOption = None,
+    only_default_model: OnlyDefaultModelOption = False,
 ) -> None:
     """Create the manifest log, or complete a restore. It never overwrites an existing log."""
     import uvloop
@@ -106,6 +108,8 @@ def run_init(
         validate_archive_url(archive_url := archive_url.rstrip("/"))
     if (head_versions := parse_head_versions(head_version)) and next_version is None:
         raise ConfigurationError("--head-version needs --next-version")
+    if only_default_model and next_version is None:
+        raise ConfigurationError("--only-default-model needs --next-version")
     if next_version is not None and archive_url is None:
         raise ConfigurationError(
             "--next-version needs --archive-url; without an archive URL, run `weightcast restore`"
@@ -122,8 +126,9 @@ def run_init(
         archive_url=archive_url or "",
         restored_version=next_version or 0,
         keep_every=keep_every or 0,
+        may_have_lost_models=next_version is not None and not only_default_model,
     )
-    check_options = partial(_check_options, given, archive_url, next_version)
+    check_options = partial(_check_options, given, archive_url, next_version, only_default_model)
     settings, is_restored = uvloop.run(
         _initialize(
             config,
@@ -153,6 +158,7 @@ def _check_options(
     given: dict[str, float | None],
     archive_url: str | None,
     next_version: int | None,
+    has_only_default_model: bool,
     settings: "ClusterSettings",
 ) -> None:
     """Raise ConfigurationError if an option that is not None differs from `settings`."""
@@ -160,6 +166,11 @@ def _check_options(
         raise ConfigurationError(
             f"{next_version=} was not applied, because the origins already belong to a cluster: "
             "start them on empty directories, and repeat the command"
+        )
+    if has_only_default_model and settings.may_have_lost_models:
+        raise ConfigurationError(
+            "--only-default-model was not applied, because the cluster is already restored: start "
+            "the origins on empty directories, and repeat it with a higher --next-version"
         )
     for name, value in given.items():
         if value is not None and value != getattr(settings, name):

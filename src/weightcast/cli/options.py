@@ -91,6 +91,14 @@ HeadVersionsOption = Annotated[
         show_default="each model's newest",
     ),
 ]
+OnlyDefaultModelOption = Annotated[
+    bool,
+    typer.Option(
+        "--only-default-model",
+        help="Declare that the cluster has never had a named model, even after the backup. "
+        "Without it, the restored cluster refuses requests whose `model` is an unknown name.",
+    ),
+]
 VersionArgument = Annotated[str, typer.Argument(help="A version number, a tag, or 'latest'.")]
 MajorityTimeoutOption = Annotated[
     float, typer.Option(min=0, help="How long to wait for a majority of the origins.")

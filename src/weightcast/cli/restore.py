@@ -5,7 +5,7 @@ from typing import Annotated
 
 import typer
 
-from weightcast.cli.options import HeadVersionsOption, parse_head_versions
+from weightcast.cli.options import HeadVersionsOption, OnlyDefaultModelOption, parse_head_versions
 from weightcast.config import DEFAULT_MODEL
 
 
@@ -40,6 +40,7 @@ def run_restore(
         int | None,
         typer.Option(min=1, help="The length of the new origin list.", show_default="unchanged"),
     ] = None,
+    only_default_model: OnlyDefaultModelOption = False,
 ) -> None:
     """Prepare one stopped origin from a backup. The others start empty, and `init` completes it."""
     import uvloop
@@ -55,6 +56,7 @@ def run_restore(
             origin_count,
             omit_model or (),
             may_drop_versions=drop_damaged_versions,
+            has_only_default_model=only_default_model,
         )
     )
     print(
@@ -68,6 +70,11 @@ def run_restore(
             f"digest {entry.digest}. Versions after {entry.parent_version} are lost."
             if entry
             else f"{prefix}The backup has no version, so the next one is version {next_version}."
+        )
+    if entries.keys() == {DEFAULT_MODEL} and not only_default_model:
+        print(
+            "Requests whose `model` is not `default` will get 404. If the cluster has never had "
+            "a named model, restore again with --only-default-model to accept any name."
         )
     print(
         "Models and revocations after the backup, and all sessions, are lost. Repeat any such "

@@ -40,7 +40,9 @@ class ModelResolver:
             await self._wait_for_catalog()
             if not self.catalog.has_synced.is_set():  # An empty catalog shows nothing.
                 await self.refresh_catalog(name)
-            if accepts_any_name and not self.has_named_models:
+            if accepts_any_name and not (
+                self.has_named_models or self.catalog.may_have_lost_models
+            ):
                 return DEFAULT_MODEL
         if not self._has_model(name):
             await self.refresh_catalog(name)

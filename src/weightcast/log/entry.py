@@ -102,6 +102,7 @@ class ClusterSettings(msgspec.Struct, frozen=True):
     previous_pin_seconds: float = 0.0
     pin_change_count: int = 0  # Orders the values of `max_pin_seconds`.
     min_next_version: int = 1  # From the last restore. A lower number may name a lost version.
+    may_have_lost_models: bool = False  # In a restore. Then no other name stands for `default`.
 
     def get_next_version(self, head_version: int) -> int:
         return max(head_version + 1, self.min_next_version)

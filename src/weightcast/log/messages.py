@@ -276,7 +276,7 @@ class LogNotice(msgspec.Struct, frozen=True, omit_defaults=True):
     revocation_count: int = 0  # Of all the origin's revoked versions.
     head_digest: str = ""  # Only if `head` is abridged: no metadata and no partition digests.
     pin_limit: PinLimit = PinLimit()
-    has_named_models: bool = False
+    has_named_models: bool = False  # Or a restore may have lost one.
     awaits_model_confirmation: bool = False
 
 

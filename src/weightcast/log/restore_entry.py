@@ -18,6 +18,14 @@ def check_next_version(next_version: int, highest_version: int) -> None:
         )
 
 
+def check_no_named_model(names: Collection[str]) -> None:
+    """`names` are the backup's named models, which contradict `--only-default-model`."""
+    if names:
+        raise ConfigurationError(
+            f"--only-default-model does not apply, because the backup lists model {min(names)!r}"
+        )
+
+
 def check_model_names(names: Iterable[str], known_names: Collection[str]) -> None:
     if unknown_names := set(names).difference(known_names):
         raise ModelNotFoundError(f"the backup has no model {min(unknown_names)!r} to select")

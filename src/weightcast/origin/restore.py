@@ -30,6 +30,7 @@ from weightcast.log.registry import format_base_tag
 from weightcast.log.restore_entry import (
     check_model_names,
     check_next_version,
+    check_no_named_model,
     create_restore_entry,
     select_head_version,
 )
@@ -57,10 +58,12 @@ async def restore_backup(
     omitted_models: Collection[str] = (),
     *,
     may_drop_versions: bool = False,
+    has_only_default_model: bool = False,
 ) -> RestoreResult:
     """Serve one version of each model as `next_version`: that in `head_versions`, or its newest.
 
     Without `may_drop_versions`, it refuses to lose a tagged version, or a damaged earlier one.
+    `has_only_default_model` declares that no named model was created after the backup either.
     """
     source, target_directory = backup_directory.resolve(), data_directory.resolve()
     if source.is_relative_to(target_directory) or target_directory.is_relative_to(source):
@@ -74,6 +77,8 @@ async def restore_backup(
         _check_archive_is_on_disk(settings)
         names = [name for name in log.acceptor.models if name not in omitted_models]
         check_model_names(omitted_models, log.acceptor.models)
+        if has_only_default_model:
+            check_no_named_model(log.acceptor.models)
         check_model_names(head_versions, [DEFAULT_MODEL, *names])
         cluster_id = secrets.token_hex(16)
         entries: dict[str, LogEntry | None] = {}
@@ -88,6 +93,7 @@ async def restore_backup(
                 original_cluster_id=settings.lineage_id,
                 restored_version=next_version if log.entries else 0,
                 min_next_version=next_version,
+                may_have_lost_models=not has_only_default_model,
             )
             directories = (get_model_directory(d, name) for d in (source, staging_directory))
             entries[name] = await _restore_log(

@@ -31,12 +31,14 @@ from weightcast.log.lease_table import exceeds_lag
 from weightcast.log.restore_entry import (
     check_model_names,
     check_next_version,
+    check_no_named_model,
     create_restore_entry,
     get_restore_request_id,
     select_head_version,
 )
 
 _PREFIX = "restores"
+_LOST_MODELS_NAME = "lost-models"
 
 
 class _ModelRequest(NamedTuple):
@@ -52,15 +54,30 @@ def read_min_next_version(bucket: Bucket) -> int:
     return max(map(int, filter(str.isdecimal, bucket.list_objects(_PREFIX))), default=1)
 
 
+def read_may_have_lost_models(bucket: Bucket) -> bool:
+    """Return whether the last restore lacked `--only-default-model`. It blocks."""
+    return _LOST_MODELS_NAME in bucket.list_objects(_PREFIX)
+
+
+def _record_restore(root: Bucket, request: RestoreArchive) -> None:
+    if request.may_have_lost_models:
+        create_with_ballast(root, f"{_PREFIX}/{_LOST_MODELS_NAME}")
+    elif read_may_have_lost_models(root):
+        root.remove_objects(_PREFIX, [_LOST_MODELS_NAME])
+    create_with_ballast(root, f"{_PREFIX}/{request.next_version}")
+
+
 async def restore_archive(request: RestoreArchive) -> RestorePlan:
     """The cluster must be registered. The entry of an interrupted `init` is not written again."""
     root = Bucket(request.archive_url)
     names = await asyncio.to_thread(list_archived_models, root)
     check_model_names(request.head_versions, [DEFAULT_MODEL, *names])
+    if not request.may_have_lost_models:
+        check_no_named_model(names)
     min_next_version = await asyncio.to_thread(read_min_next_version, root)
     check_next_version(request.next_version, min_next_version - 1)
     if request.should_write:  # First, so that no entry of a restore exists without it.
-        await asyncio.to_thread(create_with_ballast, root, f"{_PREFIX}/{request.next_version}")
+        await asyncio.to_thread(_record_restore, root, request)
     lease_seconds: list[float] = []
     for name in (*names, DEFAULT_MODEL):
         model_request = _ModelRequest(

@@ -33,7 +33,7 @@ async def prepare_storage(
     *,
     inherits_pin_seconds: bool = False,
 ) -> ClusterSettings:
-    """Return `settings` with the archive's `min_next_version`, or raise. No origin has them yet.
+    """Return `settings` with the effects of the last restore, or raise. No origin has them yet.
 
     With `inherits_pin_seconds`, they also get the previous cluster's `max_pin_seconds`, if any.
     """
@@ -42,6 +42,8 @@ async def prepare_storage(
     version = max(settings.restored_version, *(reply.min_next_version for reply in replies))
     if inherits_pin_seconds and (pin_seconds := max(reply.max_pin_seconds for reply in replies)):
         settings = msgspec.structs.replace(settings, max_pin_seconds=pin_seconds)
+    if not settings.restored_version and any(reply.may_have_lost_models for reply in replies):
+        settings = msgspec.structs.replace(settings, may_have_lost_models=True)
     return msgspec.structs.replace(settings, min_next_version=version)
 
 
@@ -59,6 +61,7 @@ async def declare_restore(
         settings.cluster_id,
         settings.restored_version,
         head_versions,
+        may_have_lost_models=settings.may_have_lost_models,
     )
     plan = await _call_origin(origin, request(should_write=False), RestorePlan, timeout_seconds)
     await wait_for_earlier_leases(max(plan.lease_seconds, settings.lease_seconds), on_wait)

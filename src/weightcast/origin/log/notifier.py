@@ -106,6 +106,7 @@ class LogNotifier:
         if not replica.is_active or replica.acceptor.settings is None:
             return
         self._encode_head()
+        may_have_lost_models = replica.acceptor.settings.may_have_lost_models
         notice = messages.LogNotice(
             replica.acceptor.settings.cluster_id,
             # The encoder copies the bytes of a Raw, and hosts decode them as a LogEntry.
@@ -115,7 +116,7 @@ class LogNotifier:
             len(replica.revocation_order),
             "" if is_whole else self._head_digest,
             replica.pin_limit,
-            has_named_models=bool(replica.acceptor.models),
+            has_named_models=bool(replica.acceptor.models) or may_have_lost_models,
             awaits_model_confirmation=bool(self._uninformed_holder_ids),
         )
         self._fan_out.send(watchers, notice)

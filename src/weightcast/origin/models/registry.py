@@ -288,10 +288,11 @@ class ModelRegistry:
         )
 
     def _summarize_models(self) -> CatalogUpdate:
-        cluster_id = self._require_settings().cluster_id
-        return CatalogUpdate(
-            cluster_id, [*map(self._summarize_model, (DEFAULT_MODEL, *self.models))]
-        )
+        return self._create_update(DEFAULT_MODEL, *self.models)
+
+    def _create_update(self, *names: str) -> CatalogUpdate:
+        settings, summaries = self._require_settings(), [*map(self._summarize_model, names)]
+        return CatalogUpdate(settings.cluster_id, summaries, settings.may_have_lost_models)
 
     def _read_catalog(self) -> CatalogUpdate:
         update = self._summarize_models()
@@ -309,6 +310,6 @@ class ModelRegistry:
             connection.send(self._summarize_models())
 
     def _announce_model(self, name: str) -> None:
-        update = CatalogUpdate(self._require_settings().cluster_id, [self._summarize_model(name)])
+        update = self._create_update(name)
         for connection in self._watchers:
             connection.send(update)

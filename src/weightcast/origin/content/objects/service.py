@@ -8,7 +8,11 @@ from weightcast.archive.objects.bucket import Bucket
 from weightcast.archive.objects.heartbeats import read_heartbeats, write_probe
 from weightcast.archive.objects.log import ArchivedLog, PredecessorState
 from weightcast.archive.objects.models import check_model_archives
-from weightcast.archive.objects.restore import read_min_next_version, restore_archive
+from weightcast.archive.objects.restore import (
+    read_may_have_lost_models,
+    read_min_next_version,
+    restore_archive,
+)
 from weightcast.broadcast.node import BroadcastNode
 from weightcast.errors import ConfigurationError, NotReadyError
 from weightcast.origin.content.objects.archive import ObjectArchive
@@ -123,6 +127,7 @@ class StorageService:
         return messages.StoragePrepared(
             await asyncio.to_thread(read_min_next_version, bucket),
             await asyncio.to_thread(claims.read_initial_pin_seconds, bucket),
+            await asyncio.to_thread(read_may_have_lost_models, bucket),
         )
 
     async def _restore_archive(
