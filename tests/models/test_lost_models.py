@@ -1,15 +1,22 @@
 """A restore may have lost a named model, whose name then stands for no other model."""
 
+import contextlib
+import json
 import shutil
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 
+import weightcast
+from tests.agent.test_restored_log import wait_for_pin
 from tests.models.test_model_restore import SHORT_LEASE, run_new_cluster
 from tests.models.test_named_models import ORIGINS_ONLY, publish_seed
 from tests.support.adapters import STEP_READ_BYTES, AdapterRun
-from tests.support.cluster import wait_until
+from tests.support.cluster import wait_until, wait_until_async
 from tests.support.operations import send_request
-from tests.support.restore import complete_restore, prepare_restore
+from tests.support.restore import complete_restore, prepare_restore, replace_with_copy
+from weightcast.gateway.placement import PlacementQueries
+from weightcast.log.client import LogClient
 
 HOST_OPTIONS = {
     "origin_count": 1,
@@ -17,6 +24,12 @@ HOST_OPTIONS = {
     "init_arguments": SHORT_LEASE,
     "worker_arguments": [f"--step-read-bytes={STEP_READ_BYTES}"],
 }
+
+
+@pytest.fixture
+def exit_stack():
+    with contextlib.ExitStack() as stack:
+        yield stack
 
 
 def request_completion(cluster, process, model: str, **fields) -> int:
@@ -79,3 +92,48 @@ def test_declaration_is_refused_if_the_backup_lists_a_model(start_cluster, tmp_p
         command = ["restore", origin.data_directory, directory, "--omit-model=policy"]
     result = cluster.run_command(*command, "--next-version=9", "--only-default-model")
     assert result.returncode == 1 and "the backup lists model 'policy'" in result.stderr, result
+
+
+@pytest.mark.parametrize("has_url", [False, True], ids=["disks", "url"])
+def test_versions_of_a_lost_model_are_dropped(start_cluster, exit_stack, tmp_path, has_url):
+    url = (storage := tmp_path / "archive").as_uri() if has_url else None
+    cluster = start_cluster(**HOST_OPTIONS, models=["policy"], gateway_count=0, archive_url=url)
+    run, (origin,), (worker,) = AdapterRun(tmp_path), cluster.origins, cluster.workers
+    run.publish_base("reward")
+    origin.terminate()
+    backup = shutil.copytree(storage if has_url else origin.data_directory, tmp_path / "backup")
+    origin.start()
+    published = run.publish_base("policy")
+    request = {"model": "policy", "prompt": "a", "max_tokens": 2, "seed": 1}
+
+    def read_response() -> str:
+        status, text = send_request(cluster, worker, "/v1/completions", request)
+        return text if status == 200 else ""
+
+    record = {"request": request, "response": json.loads(wait_until(read_response))}
+    (records_path := tmp_path / "records.jsonl").write_text(json.dumps(record))
+    versions = weightcast.LocalVersions(cluster.agents[0].data_directory, model="policy")
+    pin = wait_for_pin(exit_stack.enter_context(versions), published)
+    exit_stack.callback(pin.release)
+    if has_url:
+        origin.terminate()
+        replace_with_copy(backup, storage)
+        run_new_cluster(cluster, f"--archive-url={url}", "--next-version=9")
+    else:
+        prepare_restore(cluster, backup, "--next-version=9")
+        complete_restore(cluster)
+
+    location = [f"--archive-url={url}"] if has_url else []
+    result = cluster.run_command("audit", records_path, *location)
+    assert result.returncode == 3, result
+    wait_until(lambda: not pin.is_valid())
+    assert run.publish_base("policy").version == 9
+    wait_until(lambda: json.loads(read_response() or "{}").get("weight_version") == 9)
+
+
+async def test_gateway_takes_a_missing_model_for_a_lost_version(monkeypatch):
+    error = weightcast.ModelNotFoundError("the cluster has no model 'policy'")
+    monkeypatch.setattr(LogClient, "read_entry", AsyncMock(side_effect=error))
+    placement, pin = PlacementQueries(Mock(), Mock(), Mock()), Mock(version=1, digest="digest")
+    assert str(error) in await wait_until_async(lambda: placement.check_log(pin))
+    await placement.close()

@@ -10,7 +10,13 @@ from msgspec.structs import replace
 
 from weightcast.agent.log_witness import LogWitness, describe_contradiction
 from weightcast.config import MAX_VERSION_LAG
-from weightcast.errors import AuthenticationError, ConfigurationError, ErrorCode, WeightcastError
+from weightcast.errors import (
+    AuthenticationError,
+    ConfigurationError,
+    ErrorCode,
+    ModelNotFoundError,
+    WeightcastError,
+)
 from weightcast.log.client import LogClient
 from weightcast.log.driver import run_operation
 from weightcast.log.entry import ClusterSettings, LogEntry, get_version
@@ -45,6 +51,10 @@ MAX_SEQUENCE = 2**63 - 1  # A release with it ends any lease of its holder.
 
 class LogDivergedError(WeightcastError):
     """The cluster has another identity, or its log has lost an entry that this host saw."""
+
+
+class ModelLostError(LogDivergedError):
+    """A majority of the origins lacks the model, so the log has none of this host's versions."""
 
 
 class LogFollower:
@@ -211,6 +221,8 @@ class LogFollower:
                         seconds,
                         round_timeout_seconds=interval_seconds,
                     )
+                except ModelNotFoundError as error:
+                    raise ModelLostError(f"the cluster has lost the model: {error}") from error
                 except WeightcastError as error:
                     is_renewed = False
                     logger.warning("lease renewal failed: error=%r", str(error))

@@ -11,7 +11,7 @@ from weightcast.agent.backfill import add_backfill_routes
 from weightcast.agent.fleet_reporter import FleetReporter
 from weightcast.agent.holder_file import exchange_holder_id, read_host_id
 from weightcast.agent.host import Host, StoredVersions
-from weightcast.agent.log_follower import LogDivergedError, LogFollower
+from weightcast.agent.log_follower import LogDivergedError, LogFollower, ModelLostError
 from weightcast.agent.log_witness import LogWitness
 from weightcast.agent.metrics import list_metrics
 from weightcast.agent.relay import Relay
@@ -109,6 +109,8 @@ class ModelService:
             except LogDivergedError as error:
                 logger.error("the log has diverged: error=%r", str(error))
                 stored_versions = await self.host.reopen(str(error))
+                while isinstance(error, ModelLostError) and stored_versions:
+                    await self.host.drop_version(stored_versions.pop()[0].version)
 
     async def _follow_log(
         self, origins: OriginConnections, stored_versions: StoredVersions

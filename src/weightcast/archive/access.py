@@ -9,6 +9,7 @@ from weightcast.archive.objects.bucket import Bucket
 from weightcast.archive.objects.models import require_archived_model
 from weightcast.archive.objects.read_timeout import add_read_timeout
 from weightcast.archive.objects.reader import ObjectLogReader, ObjectReader
+from weightcast.archive.objects.restore import read_min_next_version
 from weightcast.archive.reader import ArchiveReader
 from weightcast.config import DEFAULT_MODEL, ClusterConfig, get_model_url
 from weightcast.errors import VersionUnavailableError
@@ -34,6 +35,14 @@ async def open_archive(
     else:
         async with OriginConnections(config, Role.FLEET) as origins:
             yield LogClient(origins), ArchiveReader(origins)
+
+
+async def read_restore_version(config: ClusterConfig, archive_url: str | None) -> int:
+    """Return the last restore's `next_version`, or 1. Any model may have lost a lower version."""
+    if archive_url is not None:
+        return await asyncio.to_thread(read_min_next_version, add_read_timeout(Bucket(archive_url)))
+    async with OriginConnections(config.select_model(DEFAULT_MODEL), Role.FLEET) as origins:
+        return (await LogClient(origins).read_settings()).min_next_version
 
 
 async def resolve_version(

@@ -8,7 +8,7 @@ from operator import attrgetter
 from pathlib import Path
 from typing import NamedTuple
 
-from weightcast.archive.access import open_archive
+from weightcast.archive.access import open_archive, read_restore_version
 from weightcast.archive.interface import EntryReader, VersionReader
 from weightcast.audit.claim_spool import ClaimSpool, read_lines
 from weightcast.audit.recomputation import RecomputationProcess, Tolerances, VersionFiles
@@ -87,6 +87,7 @@ class _Audit:
         processes: list[RecomputationProcess],
         report: AuditReport,
         open_model: ArchiveOpener,
+        restore_version: int,
         scratch_directory: Path | None,
         on_progress: Callable[[int, int], None] | None,
     ) -> None:
@@ -94,6 +95,7 @@ class _Audit:
         self._processes = processes
         self._report = report
         self._open_model = open_model
+        self._restore_version = restore_version
         self._base_directory = VersionDirectory(scratch_directory)
         self._adapter_directory = VersionDirectory(scratch_directory)
         self._on_progress = on_progress
@@ -128,7 +130,9 @@ class _Audit:
         for key, result in (
             await _read_entries(self._open_model, self._spool.token_counts)
         ).items():
-            if isinstance(result, _Verdict):
+            if result is _UNPUBLISHED and 1 <= key.version < self._restore_version:
+                self._conclude_all(key, _UNARCHIVED)  # The backup had no version of the model.
+            elif isinstance(result, _Verdict):
                 self._conclude_all(key, result)
             else:
                 self._entries[key] = result
@@ -255,6 +259,7 @@ async def audit_file(
             processes,
             report,
             lambda model: open_archive(config.select_model(model), archive_url),
+            await read_restore_version(config, archive_url),
             scratch_directory,
             on_progress,
         )

@@ -6,7 +6,7 @@ from collections.abc import Awaitable, Callable, Collection, Hashable
 from weakref import WeakValueDictionary
 
 from weightcast.api.trajectory import Trajectory, TrajectoryPin
-from weightcast.errors import VersionUnavailableError, WeightcastError
+from weightcast.errors import ModelNotFoundError, VersionUnavailableError, WeightcastError
 from weightcast.fleet.messages import VersionPlacement
 from weightcast.fleet.timing import ORIGIN_REPLY_TIMEOUT_SECONDS
 from weightcast.fleet.view import FleetView
@@ -108,7 +108,7 @@ class PlacementQueries:
             entry = await LogClient(self._origins).read_entry(
                 pin.version, timeout_seconds=2 * ORIGIN_REPLY_TIMEOUT_SECONDS
             )
-        except VersionUnavailableError as error:
+        except (ModelNotFoundError, VersionUnavailableError) as error:
             return f"{cause}: {error}"
         except WeightcastError as error:
             logger.info("cannot read the log: version=%d error=%r", pin.version, str(error))
