@@ -147,8 +147,8 @@ class CheckpointQueue:
                     prefixes.add(prefix)
         if prefixes:
             logger.warning(
-                "directory=%s has checkpoints that were watched under another path, so only "
-                "newer ones than those are published",
+                "continuing a history: directory=%s has checkpoints that were watched under "
+                "another path, so only newer ones than those are published",
                 self._directory.path,
             )
             self._history_prefixes |= prefixes
