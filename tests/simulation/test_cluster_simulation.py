@@ -68,7 +68,7 @@ def get_violations(results: dict[Run, Result]) -> dict[Run, dict[str, str]]:
     ("scenario", "seed", "expected_names"),
     [
         ("short_campaign", 2, []),
-        ("short_model_campaign", 1, ["gateway invalid_request"]),
+        ("short_model_campaign", 1, []),
         ("short_storage_campaign", 7, ["storage_write", "fault takeover_of_running_cluster"]),
     ],
 )
@@ -87,6 +87,11 @@ def test_random_faults_violate_nothing_and_the_seed_determines_the_trace(
     common_names = ["fault", "version", "eviction", "session", "fetch", "gateway finished"]
     for name in common_names + expected_names:
         assert counts[name] > 0, f"no run exercised {name=}"
+
+
+def test_each_request_with_a_session_of_another_model_is_refused():
+    (result,) = run_simulations("crossed_models").values()
+    assert (result.violations, result.counts["gateway invalid_request"]) == ({}, 3)
 
 
 @pytest.mark.parametrize("shard_index", range(SHARD_COUNT))
