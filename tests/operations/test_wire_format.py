@@ -24,7 +24,7 @@ FINGERPRINTS = {
     6: "a90f9545716d0bd6",
     7: "77011b1e74702c3e",
     8: "50ca94e35f451ec4",
-    9: "e3fd18e3a1f3f56f",
+    9: "88360b94f66d317b",
 }
 OTHER_MODULES = (
     "fleet.adapter_hosts",
