@@ -10,6 +10,9 @@ from torch.distributed.algorithms._checkpoint.checkpoint_wrapper import checkpoi
 
 from tests.publisher.test_inputs import take_snapshot, write_files
 from weightcast import InvalidWeightsError, Publisher, RequestConflictError, SchemaChangeError
+from weightcast.archive import client as archive_client
+from weightcast.archive.messages import ReadRange
+from weightcast.errors import ChecksumMismatchError
 
 MODEL_OPTIONS = {
     "vocab_size": 32,
@@ -205,6 +208,22 @@ def test_setting_may_not_vanish_from_a_remaining_file(cluster, tmp_path, name, s
                 item.publish(tensors, extra_files=tmp_path)
         new_publisher.publish(tensors, extra_files=tmp_path, allow_schema_change=True)
         assert last_publisher.publish(tensors, extra_files=tmp_path).version == 3
+
+
+def test_corrupt_file_of_the_head_blocks_no_publish_that_replaces_it(
+    cluster, tmp_path, monkeypatch
+):
+    async def refuse_range(origin, message, *arguments):
+        if isinstance(message, ReadRange):
+            raise ChecksumMismatchError("the pack is corrupt")
+        return await call_origin(origin, message, *arguments)
+
+    tensors, call_origin = {"weight": torch.ones(4)}, archive_client._call_origin
+    (tmp_path / "tokenizer_config.json").write_text("{}")
+    with Publisher() as publisher, Publisher() as new_publisher:
+        publisher.publish(tensors, extra_files=tmp_path)
+        monkeypatch.setattr(archive_client, "_call_origin", refuse_range)
+        assert new_publisher.publish(tensors, extra_files=tmp_path, timeout_seconds=60).version == 2
 
 
 @pytest.mark.parametrize(

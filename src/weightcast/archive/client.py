@@ -71,6 +71,7 @@ class ArchiveClient:
 
         Raises VersionUnavailableError only if a majority of the origins lack the upload. It asks
         neither `excluded_addresses`, which count as lacking it, nor `holder_addresses`.
+        If a majority has a corrupt copy or none, the error's `__cause__` is ChecksumMismatchError.
         """
         skipped_addresses = {*excluded_addresses, *holder_addresses}
         origins = [item for item in self._origins if item.address not in skipped_addresses]
@@ -114,7 +115,10 @@ class ArchiveClient:
             raise VersionUnavailableError(_describe_errors(errors))
         if all(isinstance(error, AuthenticationError) for error in errors.values()):
             raise AuthenticationError(_describe_errors(errors))
-        raise ConnectionFailedError(f"cannot read the archive: {_describe_errors(errors)}")
+        cause = _describe_errors(errors)
+        is_damaged = unavailable_count + damaged_count >= self._config.majority_count
+        damage = ChecksumMismatchError(cause) if is_damaged else None
+        raise ConnectionFailedError(f"cannot read the archive: {cause}") from damage
 
     async def read_chain(
         self, update_id: str, timeout_seconds: float, excluded_addresses: Collection[str]

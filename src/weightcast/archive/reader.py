@@ -29,6 +29,7 @@ from weightcast.broadcast.state.masks import ALL_CHUNKS, create_stripe
 from weightcast.broadcast.state.topology import ORIGINS
 from weightcast.errors import (
     AuthenticationError,
+    ChecksumMismatchError,
     ConnectionFailedError,
     LimitExceededError,
     VersionUnavailableError,
@@ -167,6 +168,7 @@ class ArchiveReader:
     async def read_range_with_retries(
         self, update_id: str, byte_range: ChunkRange, timeout_seconds: float
     ) -> bytes:
+        """Wait through an outage. As on storage, a corrupt range raises ChecksumMismatchError."""
         request, deadline = ReadRange(update_id, byte_range), time.monotonic() + timeout_seconds
         return (await self._retry_call(request, RangeContent, deadline)).content
 
@@ -179,6 +181,9 @@ class ArchiveReader:
             try:
                 return (await self._client.call_any(request, reply_type, call_seconds))[0]
             except ConnectionFailedError as error:
+                is_damaged = isinstance(error.__cause__, ChecksumMismatchError)
+                if is_damaged and isinstance(request, ReadRange):
+                    raise ChecksumMismatchError(str(error)) from None
                 if isinstance(error, AuthenticationError) or time.monotonic() >= deadline:
                     raise
                 await asyncio.sleep(POLL_SECONDS)
