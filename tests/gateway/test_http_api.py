@@ -74,6 +74,13 @@ async def test_completion_and_stream_match_the_specification(api, server):
     assert assemble_stream(events)["choices"] == response["choices"]
 
 
+async def test_stream_declares_its_charset(api, server):
+    """Without one, `requests` decodes a text type as Latin-1."""
+    stream = await api.open_stream(server, prompt="a", max_tokens=1)
+    await stream.read()
+    assert stream.response.headers["Content-Type"] == "text/event-stream; charset=utf-8"
+
+
 async def test_concurrent_requests_get_their_own_tokens_from_every_worker(api, cluster):
     name = "weightcast_worker_completed_total"
     counts = [await api.read_metric(name, worker) for worker in cluster.workers]

@@ -321,7 +321,7 @@ async def _create_response(group: SampleGroup) -> web.StreamResponse:
     if group.request.is_streamed:
         # The headers wait for the first token, so that an earlier error gets its own status.
         await group.wait_for_first_token()
-        headers = {"Content-Type": "text/event-stream", "Cache-Control": "no-cache"}
+        headers = {"Content-Type": "text/event-stream; charset=utf-8", "Cache-Control": "no-cache"}
         return web.StreamResponse(headers=headers)
     if group.request.max_tokens:
         return create_json_response(await group.read_response())
