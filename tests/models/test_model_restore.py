@@ -157,6 +157,7 @@ async def test_a_model_that_the_backup_lacks_reuses_no_number(start_cluster, tmp
         origin.kill()
     for origin in cluster.origins:
         origin.start()
+    wait_for_health(cluster)
     assert weightcast.roll_back_to(10**12, model="later").version == 10**12 + 2
     assert cluster.run_command("fetch", f"{10**12}", tmp_path / "out").returncode == 0
     if has_url:

@@ -8,6 +8,7 @@ from tests.simulation.world import World
 def serve_head_beside_old_request(world: World, isolated_index: int) -> None:
     """One origin reaches only the hosts and the gateway, which follows the first origin."""
     cluster, (gateway,) = world.cluster, world.cluster.gateways
+    world.timeout_seconds = 60.0  # A new request can wait for the head's turn.
     kernel.sleep(HEARTBEAT_WAIT_SECONDS)
     origins = [origin.machine for origin in cluster.origins]
     isolated = origins.pop(isolated_index)
@@ -19,7 +20,6 @@ def serve_head_beside_old_request(world: World, isolated_index: int) -> None:
             lambda: world.start_request(gateway, 0.0).version == version,
             "P4",
             f"the gateway serves {version=}",
-            60.0,
         )
     world.wait_for_outcome([old_request])
 
