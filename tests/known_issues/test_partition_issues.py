@@ -6,17 +6,17 @@ from tests.simulation.results import Run
 from tests.simulation.test_cluster_simulation import run_simulations
 
 
-def assert_no_violation(scenario: str, control_scenario: str, *properties: str) -> None:
+def assert_no_violation(scenario: str, control_scenario: str, expected_property: str) -> None:
     results = run_simulations(scenario, control_scenario)
     result, control = (results[Run(name, 0, None)] for name in (scenario, control_scenario))
-    if control.violations or result.violations.keys() - set(properties):
+    if control.violations or result.violations.keys() - {expected_property}:
         raise RuntimeError(f"the simulation has failed: {control.violations=} {result.violations=}")
     assert result.violations == {}
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the selection ignores the log")
 def test_gateway_serves_the_head_while_its_origin_is_cut_off_from_the_others():
-    assert_no_violation("followed_origin_lags", "other_origin_lags", "P4", "P8")
+    assert_no_violation("followed_origin_lags", "other_origin_lags", "P4")
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="origins share no confirmations")

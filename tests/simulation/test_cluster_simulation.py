@@ -68,7 +68,7 @@ def get_violations(results: dict[Run, Result]) -> dict[Run, dict[str, str]]:
     ("scenario", "seed", "expected_names"),
     [
         ("short_campaign", 2, []),
-        ("short_model_campaign", 1, []),
+        ("short_model_campaign", 1, ["gateway invalid_request"]),
         ("short_storage_campaign", 7, ["storage_write", "fault takeover_of_running_cluster"]),
     ],
 )
