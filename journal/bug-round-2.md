@@ -43,7 +43,9 @@ What held, at the commit before the fixes: 36,942 requests and 282,735 recompute
 | An origin's own log stopped uploads if the limit was the whole disk | A tester of the fix | Fixed |
 | An empty `model.ckpt.done` counted as a truncated weight file | A tester of the fix | Fixed |
 | A tool call with an untyped alternative stayed in `content` | A tester of the fix | Fixed |
-LATE_REGRESSIONS
+| A corrupt `tokenizer_config.json` in the head blocked every new publisher | A tester of the fix | Fixed |
+| Five origins with the default limit fill a disk that they share, if it holds fewer than about 45 versions | A tester of the fix | Open. The reservation that causes it closes a loss, so it stays. An in-process test also failed without the reservation, so there is no expected failure |
+
 ## Leads
 
 - A single one-version worker that takes turns gave 8 of 20 new requests a retryable 503, without a fault.
@@ -53,4 +55,5 @@ LATE_REGRESSIONS
 - Read only: a new cluster on storage does not carry over the adapters' revocations that hosts check. `keep_every` on an adapter tags no base that was released earlier.
 - Read only: a restarted origin may drop a session that it has acknowledged while the write to its peers is in flight. A paused origin that resumes after its storage was restored may write beyond the new tail.
 - Read only: a GGUF without a chat template may render as ChatML. Unmerged layers pass if `config.json` has an `auto_map`. The watcher ignores a revoked checkpoint even after its configuration is corrected.
+- The check for permuted rows also refuses adapters for `query_key_value` of Bloom and Falcon on vLLM. A session on an adapter whose base has left the archive is created with status 200.
 - Speed: a full history never fetches a missed undo step, and `SlotCache._blocked_times` can defer a fill by 5 s.

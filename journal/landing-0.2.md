@@ -17,9 +17,17 @@
 
 `repeat_tests` runs a file on one core, alternately with random priorities beside a busy process and with random pauses of threads. The machine's load average was 60 to 200 throughout.
 
-REPETITIONS
+| Files that changed since `4932f74` | Runs of each | Test executions |
+|---|---|---|
+| 182 of the main suite, before this round's fixes | 6, perturbed | 17,860 |
+| Those and this round's new files, 210, after nearly all fixes | 2, perturbed | 6,838 |
+| This round's new and changed tests | 8, perturbed; 7 for `test_lost_models.py` | |
+| 7 of `tests/faults` | 4 or 5, plain | 862 |
+| TRL and verl; SGLang; vLLM | 1 or 2; 1; 1 of four files. Each stage also passed once on the fixed code | |
 
-**Every race that the repetitions found failed in only one of six runs of its test, so more are likely to remain.** The perturbation is far harsher than CI, which makes their rate there unknown.
+**The aim of eight runs in every environment was missed** for the fault tests, the engines, the frameworks, the clients, the simulation and the oldest dependencies. Half of the cores did not suffice.
+
+**Each race that these runs found failed only once in them, so more are likely to remain.** The perturbation is far harsher than CI, which makes their rate there unknown.
 
 ## Each failure
 
@@ -44,6 +52,7 @@ REPETITIONS
 | `test_restore_takes_a_cluster_from_three_origins_to_five`, and its twin `test_loss_of_a_majority_needs_a_restore` | It restored from an origin without `sync` | Both run `sync` | 1 of 6; 0 of 8 |
 | `test_tag_that_is_paused_until_its_version_is_dropped...` | It waited for a drop after a fixed number of publishes. That an origin had room is inferred: pausing one did not reproduce it | It publishes until the drop | 1 of 6; 0 of 8 |
 | `test_publisher_is_usable_after_sigint...` | A rank saw its peer close before its own signal | It accepts both | |
-| `test_random_faults_violate_nothing...[short_model_campaign]` | Deterministic for a commit, but its seeds drew between none and two invalid requests, and it required one | A schedule that forces three has that assertion | 2 of 4 commits |
+| `test_random_faults_violate_nothing...[short_model_campaign]` | Deterministic for a commit, but its seeds draw between none and two invalid requests, and it requires one | **None.** Moving the assertion to a forced schedule was judged looser, so both tests exist. Any change to the source can fail it, which the local run shows | 2 of 5 commits |
+| `test_a_model_that_the_backup_lacks_reuses_no_number[url]` | A read's 20 s included the recovery of every origin | It waits for their health | 1 of 2 |
 
 Four more failed only because of the perturbation: two read a thread's niceness, and two start 8 or 16 hosts on the one core and time out.
