@@ -56,6 +56,9 @@ from weightcast.transport.metrics import (
 SESSION_HEADER = "X-Weightcast-Session"
 MIN_VERSION_HEADER = "X-Weightcast-Min-Version"
 SHUTDOWN_TIMEOUT_SECONDS = 2.0
+# A closing TLS transport discards its unsent response after this long, although the client reads.
+# StallMonitor resets the connections that make no progress.
+TLS_SHUTDOWN_TIMEOUT_SECONDS = 86400.0
 _RESPONSE_COPY_COUNT = 2  # The encoded bytes, and their copy in the transport.
 
 Handler = Callable[[web.Request], Awaitable[web.StreamResponse]]
@@ -210,7 +213,10 @@ class ApiServer:
             protocol = create_protocol()
             try:
                 await asyncio.get_running_loop().connect_accepted_socket(
-                    lambda: protocol, accepted_socket, ssl=tls_context
+                    lambda: protocol,
+                    accepted_socket,
+                    ssl=tls_context,
+                    ssl_shutdown_timeout=TLS_SHUTDOWN_TIMEOUT_SECONDS if tls_context else None,
                 )
             except (OSError, RuntimeError):  # The TLS handshake failed, or the peer has left.
                 pass
