@@ -31,6 +31,7 @@ def write_tiny_gguf(
     repeated_text: str = "",
     chat_template: str = CHAT_TEMPLATE,
     extra_tokens: Sequence[bytes] = (),
+    has_nul_token: bool = True,
 ) -> Path:
     """Write `model.gguf`. With `repeated_text`, the model repeats it in one token per byte.
 
@@ -54,7 +55,8 @@ def write_tiny_gguf(
     writer.add_token_scores([float(len(token)) for token in tokens])
     writer.add_token_types(
         [gguf.TokenType.UNKNOWN, gguf.TokenType.CONTROL, gguf.TokenType.CONTROL]
-        + [gguf.TokenType.BYTE] * len(byte_tokens)
+        + [gguf.TokenType.BYTE if has_nul_token else gguf.TokenType.NORMAL]
+        + [gguf.TokenType.BYTE] * (len(byte_tokens) - 1)
         + [gguf.TokenType.NORMAL] * len(text_tokens)
     )
     writer.add_chat_template(chat_template)

@@ -70,7 +70,7 @@ def get_logprobs(reply) -> list[float]:
 def force_token_order(token_ids: list[int]) -> dict:
     """Return the fields with which a greedy output is `token_ids`, which must be distinct."""
     biases = {str(token_id): 1000 - 100 * index for index, token_id in enumerate(token_ids)}
-    return {"logit_bias": biases, "presence_penalty": 1000}
+    return {"logit_bias": biases, "repetition_penalty": 1000}
 
 
 async def install_model(host, executor, version: int, directory: Path) -> None:
@@ -278,6 +278,35 @@ async def test_request_with_a_penalty_resumes(tmp_path, host, executor):
         assert (await complete_request(executor, [1], 40, **fields)).token_ids == token_ids[30:]
 
 
+async def test_presence_and_frequency_penalties_count_only_the_output(tmp_path, host, executor):
+    text = "abc"
+    await install_model(host, executor, 1, write_tiny_gguf(tmp_path / "1", 1, repeated_text=text))
+    text_ids = [3 + value for value in text.encode()]
+    for name in ("presence_penalty", "frequency_penalty"):
+        fields = {name: 1000}
+        token_ids = (await complete_request(executor, text_ids * 2, 20, **fields)).token_ids
+        assert token_ids[:3] == text_ids and len(set(token_ids)) == len(token_ids) > 3
+        fields |= {"version": 1, "token_ids": tuple(token_ids[:2])}
+        resumed = await complete_request(executor, text_ids * 2, 4, **fields)
+        assert resumed.token_ids[0] == text_ids[2] and resumed.token_ids[1] not in text_ids
+        for other_name, value in {"repetition_penalty": 2, "grammar": "root ::= ."}.items():
+            with pytest.raises(InvalidRequestError, match=f"{name}.*{other_name}"):
+                start_request(executor, [1], 4, **{name: 1, other_name: value})
+
+
+async def test_grammar_is_verified_or_refused_without_a_nul_token(tmp_path, host, executor):
+    directory = write_tiny_gguf(tmp_path / "1", 1, has_nul_token=False)
+    await install_model(host, executor, 1, directory)
+    for grammar, outcome in [
+        ("root ::= answer", "invalid_request"),
+        ('root ::= "yes"', "stop"),
+        ('root ::= "yes"?', "invalid_request"),
+    ]:
+        sink = await complete_request(executor, [1], 8, grammar=grammar)
+        assert sink.outcome == outcome, (grammar, sink.message)
+        assert outcome == "stop" or "cannot parse" in sink.message
+
+
 async def test_chat_that_the_server_cannot_render_is_refused(tmp_path, host, executor):
     await install_model(host, executor, 1, write_tiny_gguf(tmp_path / "1", 1))
     call = {"type": "function", "function": {"name": "f", "arguments": '{"city": "Oslo"'}}
@@ -373,7 +402,7 @@ async def test_stop_string_may_be_a_special_token_or_end_a_grammar(tmp_path, hos
 
 async def test_request_with_a_grammar_counts_as_progress(tmp_path, host, executor, monkeypatch):
     async def post_after_gate(client, path, body, *arguments, **options):
-        if body.get("return_tokens"):
+        if "response_fields" in body:  # The completion, not a probe.
             await gate.wait()
         return await post(client, path, body, *arguments, **options)
 
@@ -436,7 +465,8 @@ async def test_masks_and_biases_change_no_logprob(tmp_path, host, executor):
         await complete_request(executor, [1], 1, **fields)
         for fields in (
             {"logit_bias": {str(token_id): 100}},
-            {"logit_bias": {str(token_id): 200}, "repetition_penalty": 2, "presence_penalty": 2},
+            {"logit_bias": {str(token_id): 200}, "repetition_penalty": 2},
+            {"logit_bias": {str(token_id): 200}, "presence_penalty": 2},
             {"grammar": 'root ::= "7"'},
             {"json_schema": {"const": 7}},
         )

@@ -47,3 +47,16 @@ def test_schema_keyword_is_applied_or_refused(applied, ignored):
     check_grammar_syntax("json_schema", {"items": applied})
     with pytest.raises(InvalidRequestError, match=f"would not apply ..{next(iter(ignored))}"):
         check_grammar_syntax("json_schema", {"items": applied | ignored})
+
+
+@pytest.mark.parametrize("bounds", ["{+5,2}", "{5,+2}", "{5x,2}", "{5,2x}", "{-1}", "{1,-1}", "{5"])
+def test_bounds_that_are_not_plain_numbers_are_refused(bounds):
+    with pytest.raises(InvalidRequestError, match="repetition"):
+        check_grammar_syntax("json_schema", {"type": "string", "pattern": f"^a{bounds}$"})
+    with pytest.raises(InvalidRequestError, match="repetition"):
+        check_grammar_syntax("grammar", f'root ::= "a"{bounds}')
+
+
+@pytest.mark.parametrize("bounds", ["{2}", "{2,}", "{,2}", "{0,2}", "{ 02 , 2 }", r"\{x\}", "[{]"])
+def test_plain_bounds_and_literal_braces_are_accepted(bounds):
+    check_grammar_syntax("json_schema", {"type": "string", "pattern": f"^a{bounds}$"})

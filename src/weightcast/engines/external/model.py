@@ -375,6 +375,7 @@ class ExternalModel(Model):
             cache_salt=cache_salt,
             parameters=parameters,
             top_logprob_count=0 if is_withheld else parsed.top_logprob_count,
+            resumed_token_count=len(request.token_ids),
         )
         output = OutputBuffer(sink, parsed, max_tokens)
         stream = self.api.stream_completion(completion, self._confirm_identity)

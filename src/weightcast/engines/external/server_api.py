@@ -43,6 +43,7 @@ class ServerRequest(msgspec.Struct, frozen=True, gc=False):
     cache_salt: str
     parameters: dict[str, Any]  # Of the server's own protocol.
     top_logprob_count: int = 0
+    resumed_token_count: int = 0  # The last tokens of `prompt_ids` that are earlier output.
 
 
 class Delta(msgspec.Struct, gc=False):

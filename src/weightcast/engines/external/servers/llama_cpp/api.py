@@ -45,6 +45,9 @@ _SAMPLER_SETTINGS = {
     "repeat_last_n": -1,  # The whole context.
     "samplers": ["penalties", "temperature", "min_p", "top_k", "top_p"],
 }
+# These count only the output's tokens. The server has one window of the last tokens for all its
+# penalties, so each token takes a request whose window is the output so far.
+_OUTPUT_PENALTY_FIELDS = frozenset({"frequency_penalty", "presence_penalty"})
 _WEIGHT_SUFFIXES = (".gguf", ".safetensors")
 _SHARD_INDEX = re.compile(r"-\d{5}(?=-of-\d{5}\.gguf$)")
 _MIN_TEMPERATURE = 1e-5
@@ -115,6 +118,8 @@ def _create_body(output: _Output, token_count: int) -> dict[str, Any]:
     parameters = NEUTRAL_SAMPLING | completion.parameters
     if parameters["temperature"] < _MIN_TEMPERATURE:  # The scaled logits could overflow.
         parameters["temperature"] = 0.0
+    if _OUTPUT_PENALTY_FIELDS.intersection(completion.parameters):
+        parameters["repeat_last_n"] = completion.resumed_token_count + len(output.token_ids)
     return {
         **_SAMPLER_SETTINGS,
         **parameters,
@@ -151,7 +156,7 @@ class LlamaCppApi(ServerApi):
     server_name = "llama.cpp"
     grammar_fields = frozenset({"grammar", "json_schema"})
     passed_fields = ServerApi.passed_fields | grammar_fields
-    stateful_fields = frozenset[str]()  # Its penalties count the prompt's tokens too.
+    stateful_fields = frozenset[str]()  # Its penalties read the output from the prompt.
 
     # `read_settings` sets these.
     _context_length: int
@@ -170,6 +175,7 @@ class LlamaCppApi(ServerApi):
         self._context_length = properties.default_generation_settings.n_ctx
         self._slots = asyncio.Semaphore(properties.total_slots)
         self._pieces = await self.probes.read_pieces()
+        await self.probes.select_forbidden_token(self._pieces, properties.eos_token)
         self._templates = ChatTemplates(
             properties.chat_template,
             properties.chat_template_tool_use,
@@ -208,6 +214,16 @@ class LlamaCppApi(ServerApi):
             if "reasoning_content" in message:  # As in transformers, for templates with that name.
                 message["thinking"] = message["reasoning_content"]
         return super().adapt_chat(chat, ends_with_reply)
+
+    def adapt_parameters(self, parameters: dict[str, Any]) -> dict[str, Any]:
+        penalty_names = sorted(_OUTPUT_PENALTY_FIELDS.intersection(parameters))
+        other_names = sorted(parameters.keys() & {"repetition_penalty", *self.grammar_fields})
+        if penalty_names and other_names:
+            raise InvalidRequestError(
+                f"llama.cpp cannot combine {penalty_names} with {other_names}: the penalty would "
+                "count the prompt's tokens"
+            )
+        return parameters
 
     def create_stop_fields(
         self, stop_texts: list[str], parameters: dict[str, Any]
@@ -268,6 +284,8 @@ class LlamaCppApi(ServerApi):
         """Yield the tokens of one request to the server. A grammar's state ends with it."""
         token_count = output.max_tokens - len(output.token_ids)
         token_count = token_count if has_grammar else min(token_count, BATCH_TOKEN_COUNT)
+        if _OUTPUT_PENALTY_FIELDS.intersection(output.completion.parameters):
+            token_count = 1
         body = _create_body(output, token_count)
         task = asyncio.create_task(self.client.post("/completion", body, _Reply, has_timeout=False))
         try:

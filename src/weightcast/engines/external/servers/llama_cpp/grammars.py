@@ -20,7 +20,7 @@ _GRAMMAR_TOKEN = re.compile(
     rf'"(?:\\.|[^"\\])*+"?|{_CLASS}|<[^>]*+>?|{_COMMENT}|\{{(?:{_COMMENT}|[^}}])*+\}}?', re.DOTALL
 )
 _PATTERN_TOKEN = re.compile(rf"\\.|{_CLASS}|\{{[^}}]*+\}}?|[\]}}]", re.DOTALL)
-_BOUNDS = re.compile(r"\{\s*+0*([0-9]{1,20}+)\s*+,\s*+0*([0-9]{1,20}+)\s*+\}")
+_BOUNDS = re.compile(r"\{\s*+([0-9]{1,20}+)?\s*+(?:,\s*+([0-9]{1,20}+)?\s*+)?\}", re.ASCII)
 _BOUND_KEYWORDS = (("minLength", "maxLength"), ("minItems", "maxItems"))
 _SCHEMA_KEYWORDS = ("items", "prefixItems", "additionalProperties", "anyOf")
 _SCHEMA_MAP_KEYWORDS = ("properties",)
@@ -126,7 +126,14 @@ def _check_integer_range(name: str, schema: dict[str, Any]) -> None:
 
 
 def _check_repetition(name: str, token: str) -> None:
-    if (bounds := _BOUNDS.match(token)) and int(bounds[1]) > int(bounds[2]):
+    if not token.startswith("{"):
+        return
+    if not (bounds := _BOUNDS.fullmatch(token)):  # The server reads `+5` and `5x` as 5.
+        raise InvalidRequestError(
+            f"{name!r} has the repetition {token!r:.80}, whose bounds are not plain numbers: "
+            "correct them, or escape a literal brace"
+        )
+    if bounds[1] and bounds[2] and int(bounds[1]) > int(bounds[2]):
         raise InvalidRequestError(
             f"{name!r} has the repetition {token!r:.80}, whose minimum exceeds its maximum"
         )

@@ -37,6 +37,7 @@ class Position(Candidate, gc=False):
 
 class _Reply(msgspec.Struct):
     content: str
+    tokens: list[int] = []
     completion_probabilities: list[Position] = []
 
 
@@ -53,24 +54,43 @@ class ServerProbes:
     def __init__(self, client: ServerClient) -> None:
         self._client = client
         self._grammar_digests: set[bytes] = set()
+        self._forbidden_ids: list[int] = []  # At most one.
+        self._has_nul_token = False
+
+    async def select_forbidden_token(self, pieces: dict[int, bytes], eos_text: str) -> None:
+        """Call it before `check_grammar`.
+
+        No grammar permits a token that starts with NUL. Without one, the EOS token verifies the
+        grammars that forbid an empty output.
+        """
+        token_ids = [token_id for token_id, piece in pieces.items() if piece.startswith(b"\0")]
+        self._has_nul_token = bool(token_ids)
+        if not token_ids:
+            body = {"content": eos_text}
+            token_ids = (await self._client.post("/tokenize", body, TokenizeReply)).tokens
+        self._forbidden_ids = token_ids[-1:]
 
     async def check_grammar(self, prompt_ids: list[int], name: str, value: Any) -> None:
         """Require that the field `name` constrains the output.
 
-        The server silently drops a grammar that it cannot parse. No grammar permits the NUL token.
+        The server silently drops a grammar that it cannot parse.
         """
         digest = hashlib.sha256(msgspec.json.encode([name, value])).digest()
         if digest in self._grammar_digests:
             return
         await asyncio.to_thread(check_grammar_syntax, name, value)  # It can have 16 MiB.
-        token_ids = (await self._client.post("/tokenize", {"content": "\0"}, TokenizeReply)).tokens
-        biases = [[token_id, 1e6] for token_id in token_ids[-1:]]
-        reply = await self._sample_token(prompt_ids[:1], {name: value, "logit_bias": biases})
-        if reply.content == "\0":
-            raise InvalidRequestError(
+        if not self._forbidden_ids:
+            raise InvalidRequestError(f"llama.cpp needs a NUL or EOS token to verify {name!r}")
+        biases = [[token_id, 1e6] for token_id in self._forbidden_ids]
+        fields = {name: value, "logit_bias": biases, "return_tokens": True}
+        if (await self._sample_token(prompt_ids[:1], fields)).tokens == self._forbidden_ids:
+            message = (
                 f"llama.cpp cannot parse the grammar of {name!r}. It needs a `root` rule, defined "
                 "rules and no left recursion, and has no classes such as \\d: write [0-9]"
             )
+            if not self._has_nul_token:
+                message += ". This vocabulary has no NUL token, so it must forbid an empty output"
+            raise InvalidRequestError(message)
         if len(self._grammar_digests) >= _MAX_CHECKED_GRAMMAR_COUNT:
             self._grammar_digests.pop()
         self._grammar_digests.add(digest)
