@@ -2,6 +2,7 @@
 
 import math
 from pathlib import Path
+from unittest import mock
 
 import pytest
 
@@ -18,6 +19,9 @@ from tests.support.mock_server import (
     list_alternatives,
     tokenize_text,
 )
+from weightcast.engines.external.generation.request import parse_request
+from weightcast.engines.external.servers.sglang.api import SglangApi
+from weightcast.engines.external.servers.vllm.api import VllmApi
 from weightcast.engines.interface import GenerationRequest, PromptDetails
 from weightcast.errors import InvalidRequestError
 
@@ -178,6 +182,22 @@ async def test_tools_need_a_chat_template_that_renders_them_in_a_known_format(se
         server.tool_instructions = instructions
         sink = await complete_request(executor, "", 1, tool_choice=tool_choice, **fields)
         assert sink.outcome == expected_outcome
+
+
+@pytest.mark.parametrize("api_type", [VllmApi, SglangApi])
+def test_tool_keys_that_the_server_omits_from_the_prompt_are_refused(api_type):
+    def parse_tool(function_keys, tool_keys):
+        schema = {"type": "object", "x-any": 1}
+        function = {"name": "f", "description": "d", "parameters": schema, "strict": True}
+        tool = {"type": "function", "function": function | function_keys} | tool_keys
+        request = GenerationRequest("", 1, parameters={"messages": QUESTION, "tools": [tool]})
+        return parse_request(request, api_type(mock.Mock(socket_path="/unused")), {})
+
+    assert parse_tool({}, {"cache_control": {"type": "ephemeral"}}).chat["tools"]
+    with pytest.raises(InvalidRequestError, match=r"'tools\.function\.return'"):
+        parse_tool({"return": {"type": "string"}}, {})
+    with pytest.raises(InvalidRequestError, match=r"'tools\.examples'"):
+        parse_tool({}, {"examples": ["f()"]})
 
 
 async def test_format_of_calls_is_that_of_the_template_and_not_of_a_message(server, executor):

@@ -139,7 +139,7 @@ def parse_request(
     ):
         parameters["stop_token_ids"] = options.stop_token_ids + token_ids
     parameters = api.adapt_parameters(parameters)
-    for name, value in parameters.items():
+    for name, value in (*parameters.items(), ("tools", fields.get("tools"))):
         refuse_fields(list(find_unapplied_keys(name, value, api.nested_keys)), api.server_name)
     has_logprobs, top_count, prompt_top_count = parse_logprob_options(fields)
     if has_logprobs and not required_calls:  # Otherwise a later request computes them.

@@ -10,7 +10,7 @@ import numpy
 from msgspec import Meta
 
 from weightcast.engines.external.client import ServerError
-from weightcast.engines.external.nested_fields import RESPONSE_FORMAT_KEYS
+from weightcast.engines.external.nested_fields import RESPONSE_FORMAT_KEYS, TOOL_KEYS
 from weightcast.engines.external.server_api import (
     Delta,
     ReloadableServerApi,
@@ -77,7 +77,7 @@ class SglangApi(ReloadableServerApi):
         "skip_special_tokens",
         "stop_token_ids",
     }
-    nested_keys = RESPONSE_FORMAT_KEYS | {
+    nested_keys = (RESPONSE_FORMAT_KEYS | TOOL_KEYS) | {
         "response_format:structural_tag": ("at_least_one", "format", "structures", "triggers")
     }
 

@@ -10,7 +10,7 @@ import numpy
 
 from weightcast.engines.chat import decode_tool_arguments
 from weightcast.engines.external.client import ServerError
-from weightcast.engines.external.nested_fields import RESPONSE_FORMAT_KEYS
+from weightcast.engines.external.nested_fields import RESPONSE_FORMAT_KEYS, TOOL_KEYS
 from weightcast.engines.external.server_api import (
     ReloadableServerApi,
     ServerApi,
@@ -87,7 +87,7 @@ class VllmApi(ReloadableServerApi):
         "spaces_between_special_tokens",
         "stop_token_ids",
     }
-    nested_keys = RESPONSE_FORMAT_KEYS | {
+    nested_keys = (RESPONSE_FORMAT_KEYS | TOOL_KEYS) | {
         "repetition_detection": ("max_pattern_size", "min_count", "min_pattern_size"),
         # vLLM declares `disable_any_whitespace` and others too, but reads only its own settings.
         "structured_outputs": (
