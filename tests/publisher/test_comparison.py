@@ -70,6 +70,20 @@ def test_call_does_not_wait_for_the_upload(
     assert (encoded_size < MAX_DELTA_SIZE) == (changed_fraction < 1)
 
 
+@pytest.mark.parametrize("each_implementation", ["kernels"], indirect=True)
+def test_mostly_changed_words_are_copied_without_a_comparison(publish_words, monkeypatch):
+    compared_windows = []
+    compare_window = Pipeline._compare_window
+
+    def record_window(instance, window):
+        compared_windows.append(window)
+        compare_window(instance, window)
+
+    monkeypatch.setattr(Pipeline, "_compare_window", record_window)
+    publish_words(perturb_words(BASE_WORDS, 0.7))
+    assert compared_windows == []
+
+
 def test_dense_update_keeps_its_deltas_and_its_compression(publisher, publish_words, monkeypatch):
     words = perturb_words(BASE_WORDS, 0.01)
     words[: 4 * MIB] = generate_bf16_words(4 * MIB, seed=5)

@@ -17,6 +17,7 @@ import zstandard
 from numpy.typing import NDArray
 
 from weightcast.errors import ChecksumMismatchError
+from weightcast.kernels.loader import get_kernels
 
 VALUE_TYPES = {2: numpy.uint16, 4: numpy.uint32}  # Of a compressed chunk, by width.
 _LENGTH = struct.Struct("<I")
@@ -139,6 +140,9 @@ class PlaneDecoder:
 
 def join_planes(contents: Sequence[bytes | memoryview], output: NDArray[Any]) -> None:
     """The inverse of `split_planes`."""
+    if len(contents) == output.itemsize == 2 and (kernels := get_kernels(output.nbytes)):
+        kernels.join_two_planes(memoryview(contents[0]), memoryview(contents[1]), output.data)
+        return
     planes = [numpy.frombuffer(content, numpy.uint8) for content in contents]
     # Widening and shifting are vectorized; strided byte stores are not.
     high_part = planes.pop()

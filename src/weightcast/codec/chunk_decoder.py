@@ -8,13 +8,15 @@ from weightcast.codec.byte_planes import (
     VALUE_TYPES,
     PayloadReader,
     PlaneDecoder,
+    decompress_planes,
 )
 from weightcast.codec.delta_decoder import ContentHashes, apply_delta, patch_and_hash, patch_by_leaf
 from weightcast.config import MIB
 from weightcast.errors import ChecksumMismatchError
-from weightcast.format.digest import hash_chunk
+from weightcast.format.digest import compute_root, hash_chunk
 from weightcast.format.encoding import EncodedChunk, Encoding
 from weightcast.format.version_data import VersionData
+from weightcast.kernels.interface import ChunkPatch
 from weightcast.kernels.loader import get_kernels, start_loading_kernels
 from weightcast.system.parallel import get_thread_count
 
@@ -23,6 +25,7 @@ _MIN_SIZE_FOR_KERNELS = 128 * MIB  # They save 40% of the CPU time, and compile 
 # base. Several take whole chunks, because each leaf hands the GIL over. See journal/data-path.md.
 _MAX_SIZE_FOR_ONE_NUMPY_DECODER = 384 * MIB
 _MAX_NUMPY_DECODER_COUNT = 6
+_MAX_UNBATCHED_LENGTH = 4 * MIB  # Of a compressed chunk, whose planes then stay in the cache.
 
 
 def prepare_decoders(version_size: int) -> None:
@@ -89,6 +92,10 @@ def decode_and_hash_chunk(
         if is_serial and (hashes := patch_by_leaf(payload, base_content, content)):
             return hashes
     decode_chunk(chunk, target, index, base)
+    if kernels := get_kernels(len(content)):
+        [result] = kernels.patch_chunks([ChunkPatch(content, (), content)])
+        assert result is not None, "a patch without changes cannot fail"
+        return ContentHashes(compute_root(result.leaf_digests), result.checksum)
     return ContentHashes(hash_chunk(content), xxh3_128_digest(content))
 
 
@@ -96,6 +103,12 @@ def _decompress_chunk(reader: PayloadReader, content: memoryview) -> None:
     width = reader.read_bytes(1)[0]
     if width not in VALUE_TYPES:
         raise ChecksumMismatchError(f"a compressed chunk has the invalid value {width=}")
+    kernels = get_kernels(len(content))
+    if kernels and width == 2 and len(content) <= _MAX_UNBATCHED_LENGTH:
+        planes = [(plane, len(content) // 2) for plane in reader.read_stored_planes(2)]
+        low_plane, high_plane = decompress_planes(planes)
+        kernels.join_two_planes(low_plane, high_plane, content)
+        return
     values = numpy.frombuffer(content, VALUE_TYPES[width], len(content) // width)
     PlaneDecoder(reader, width, len(values)).read_values(values)
     content[values.nbytes :] = reader.read_bytes(len(content) - values.nbytes)

@@ -9,6 +9,7 @@ from weightcast.kernels.blake3_kernel import hash_leaves
 from weightcast.kernels.builder import define_function
 from weightcast.kernels.cast_kernel import round_to_bfloat16
 from weightcast.kernels.delta_kernel import patch_chunks, scan_chunk, sum_changes
+from weightcast.kernels.dense_kernel import join_two_planes, overwrite_if_dense
 from weightcast.kernels.interface import Kernels
 from weightcast.kernels.row_sum_kernel import scatter_elements, sum_rows
 
@@ -20,6 +21,8 @@ _DEFINITIONS = (
     round_to_bfloat16,
     sum_rows,
     scatter_elements,
+    overwrite_if_dense,
+    join_two_planes,
 )
 
 

@@ -15,6 +15,7 @@ from weightcast.config import KIB
 LEAF_SIZE = 256 * KIB  # Of the Merkle tree in format/digest.py, and of the smallest chunk.
 BFLOAT16_NAN = 0x7FC0
 CAST_STEP_SIZE = 64  # The widest vector.
+JOIN_STEP_LENGTH = 32
 DIGEST_SIZE = 32
 CHECKSUM_SIZE = 16
 STEP_SIZE = 16 * KIB  # Every pass over a step and its base finds them in the L1 cache.
@@ -72,6 +73,29 @@ class Kernels:
     _round_to_bfloat16: Callable[..., int]
     _sum_rows: Callable[..., int]
     _scatter_elements: Callable[..., int]
+    _overwrite_if_dense: Callable[..., int]
+    _join_two_planes: Callable[..., int]
+
+    def overwrite_if_dense(
+        self, parts: Sequence[memoryview], base: memoryview, sample_stride: int
+    ) -> bool:
+        """Copy the concatenation of `parts` to `base`, unless a sample is mostly unchanged.
+
+        All have any length. Return False if nothing was copied.
+        """
+        length = sum(part.nbytes for part in parts)
+        if length != base.nbytes or base.readonly or sample_stride <= 0:
+            raise ValueError(f"cannot copy {length=} into {base.nbytes=} with {sample_stride=}")
+        table = _pack_table([x for part in parts for x in (_get_address(part), part.nbytes)])
+        return bool(_call_kernel(self._overwrite_if_dense, table, len(parts), base, sample_stride))
+
+    def join_two_planes(self, low: memoryview, high: memoryview, output: memoryview) -> None:
+        """Write 16-bit words, whose number is a multiple of JOIN_STEP_LENGTH."""
+        count = low.nbytes
+        sizes = high.nbytes, output.nbytes
+        if count % JOIN_STEP_LENGTH or sizes != (count, 2 * count) or output.readonly:
+            raise ValueError(f"cannot join {low.nbytes=} and {high.nbytes=} into {output.nbytes=}")
+        _call_kernel(self._join_two_planes, low, high, output, count)
 
     def sum_rows(
         self,
@@ -98,11 +122,14 @@ class Kernels:
         """Do `content[indexes] = values`."""
         _copy_elements(self._scatter_elements, (content, content.nbytes), indexes, values)
 
-    def round_to_bfloat16(self, values: memoryview, output: memoryview) -> None:
-        """`values` are float32, and their size is a multiple of CAST_STEP_SIZE."""
+    def round_to_bfloat16(self, values: memoryview, output: memoryview) -> bool:
+        """`values` are float32, and their size is a multiple of CAST_STEP_SIZE.
+
+        Return whether a finite value has become infinite.
+        """
         if values.nbytes % CAST_STEP_SIZE or values.nbytes != 2 * output.nbytes or output.readonly:
             raise ValueError(f"cannot cast {values.nbytes=} into {output.nbytes=}")
-        _call_kernel(self._round_to_bfloat16, values, output, output.nbytes)
+        return bool(_call_kernel(self._round_to_bfloat16, values, output, output.nbytes))
 
     def hash_leaves(self, content: memoryview) -> list[bytes]:
         digests = bytearray(_count_leaves(content.nbytes) * DIGEST_SIZE)

@@ -9,7 +9,7 @@ from typing import Any, TypeVar
 
 from weightcast.config import MIB
 from weightcast.errors import WeightcastError
-from weightcast.format.manifest import ChunkRange, Manifest
+from weightcast.format.manifest import MAX_CHUNK_SIZE, ChunkRange, Manifest
 from weightcast.kernels.loader import get_kernels
 from weightcast.publisher.base import Base
 from weightcast.publisher.origin_upload import OriginUpload
@@ -93,7 +93,11 @@ class Pipeline:
         assert self._comparison is not None, "start_comparison was not called"
         try:
             with self._comparison_lock:
-                self.run_on_threads(self._compare_window, self._windows)
+                if self.manifest.is_sparse:
+                    self.run_on_threads(self._compare_window, self._windows)
+                else:
+                    batches = _group_adjacent_windows(self._windows)
+                    run_in_parallel(self._copy_windows, batches, self._thread_count, self._threads)
                 if not self._is_stopped:
                     self._snapshot.detach_source()
             self._comparison.set_result(None)
@@ -150,6 +154,15 @@ class Pipeline:
                 if (future := self._compared_chunks.popitem()[1]).done() and not future.exception():
                     self.encoder.encode_changes(future.result())
 
+    def _copy_windows(self, windows: list[ChunkRange]) -> None:
+        may_copy = not (self._request.is_cancelled or self._is_stopped)
+        if may_copy and (chunk_lists := self.encoder.overwrite_windows(windows)):
+            for window, chunks in zip(windows, chunk_lists, strict=True):
+                self._compared_chunks[window].set_result(chunks)
+        else:
+            for window in windows:
+                self._compare_window(window)
+
     def _compare_window(self, window: ChunkRange) -> None:
         if self._request.is_cancelled:
             raise self._request.create_timeout_error("the call was interrupted")
@@ -202,6 +215,18 @@ def _count_threads(snapshot: Snapshot, manifest: Manifest) -> int:
     elif not manifest.is_sparse:  # They outpace any link, and each keeps its arrays in the heap.
         count = min(count, MAX_THREAD_COUNT)
     return min(get_core_count(), count)
+
+
+def _group_adjacent_windows(windows: list[ChunkRange]) -> list[list[ChunkRange]]:
+    """Each group has up to MAX_CHUNK_SIZE bytes, if each window has."""
+    groups: list[list[ChunkRange]] = []
+    end = (-1, 0)
+    for window in windows:
+        is_adjacent, end = window[:2] == end, (window.file_index, window.offset + window.length)
+        if not is_adjacent or end[1] - groups[-1][0].offset > MAX_CHUNK_SIZE:
+            groups.append([])
+        groups[-1].append(window)
+    return groups
 
 
 def _list_windows(snapshot: Snapshot, manifest: Manifest, unit_size: int) -> list[ChunkRange]:

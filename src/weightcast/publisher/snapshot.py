@@ -19,6 +19,7 @@ from weightcast.format.manifest import MAX_VERSION_SIZE, ChunkRange, Manifest
 from weightcast.format.model_files import ADAPTER_CONFIGURATION_NAME, GENERATION_CONFIGURATION_NAME
 from weightcast.format.safetensors import MAX_HEADER_SIZE, Schema, build_schema, get_name_prefix
 from weightcast.format.version_data import VersionData
+from weightcast.kernels.loader import get_kernels
 from weightcast.publisher.base import Base
 from weightcast.publisher.file_pool import FilePool
 from weightcast.publisher.planning import SPARSE_CHUNK_SIZE, plan_dense_upload
@@ -38,6 +39,7 @@ from weightcast.tensors.spool import unmap_pages
 from weightcast.tensors.validation import read_configuration
 
 _MIN_BLOCKS_PER_THREAD = 4  # A model of a few blocks is copied sooner without waking threads.
+_SAMPLES_PER_CHUNK = 64
 _TEMPLATE_FIELD = re.compile(rb'"chat_template"\s*:\s*["\[{]')
 _EOS_FIELD = re.compile(rb'"eos_token_id"\s*:\s*\[?\s*\d')
 
@@ -160,6 +162,18 @@ class Snapshot:
         """Does nothing after `copy_all`."""
         if self._source is not None:
             self._source.copy_range(byte_range, self.data.get_range(byte_range))
+
+    def overwrite_if_dense(self, byte_range: ChunkRange, staging: memoryview) -> bool:
+        """Copy the range with one release of the GIL, unless a delta from its old bytes is likely.
+
+        Return False if the files are unchanged. `staging` has the range's length.
+        """
+        if (kernels := get_kernels()) is None:
+            return False
+        # An odd number of words, so that the samples are not all in one column.
+        stride = self.data.manifest.chunk_size // _SAMPLES_PER_CHUNK | 2
+        parts = self.list_views(byte_range, staging)
+        return kernels.overwrite_if_dense(parts, self.data.get_range(byte_range), stride)
 
     def copy_all(self) -> None:
         """Copy everything now, after which the caller may change its tensors and files."""

@@ -109,6 +109,14 @@ class WindowEncoder:
                 self._compare_unit(unit, new_chunks, self._base, may_be_dense, hashes_leaves)
         return chunks
 
+    def overwrite_windows(self, windows: list[ChunkRange]) -> list[list[Chunk]] | None:
+        """Copy adjacent windows of a dense upload. Return None if they need `compare_window`."""
+        length = sum(window.length for window in windows)
+        byte_range, staging = windows[0]._replace(length=length), self._buffers.staging[:length]
+        if len(staging) < length or not self._snapshot.overwrite_if_dense(byte_range, staging):
+            return None
+        return [[*map(Chunk, item.split_range(self._manifest.chunk_size))] for item in windows]
+
     def encode_window(self, chunks: list[Chunk], *, compress: bool) -> list[ChunkResult]:
         """Each step is one call for all chunks, because each call may end in a wait for the GIL."""
         self.encode_changes(chunks)

@@ -159,6 +159,23 @@ class CastSegment(msgspec.Struct, gc=False):
     name: str  # Of the tensor.
 
     def copy_to(self, start: int, destination: memoryview) -> None:
+        length = self._round_in_kernel(start, destination)
+        if length < len(destination):
+            self._round_blocks(start + length, destination[length:])
+
+    def _round_in_kernel(self, start: int, destination: memoryview) -> int:
+        """Fill the start of `destination` with one release of the GIL, and return that length."""
+        get_view = getattr(self.source, "get_view", None)
+        is_supported = (self.source_dtype, self.dtype) == ("F32", "BF16") and start % 2 == 0
+        if not is_supported or get_view is None or (kernels := get_kernels()) is None:
+            return 0
+        length = len(destination) - len(destination) % (CAST_STEP_SIZE // 2)
+        values = get_view()[2 * start : 2 * (start + length)]
+        if kernels.round_to_bfloat16(values, destination[:length]):
+            raise create_overflow_error(self.name, DTYPE_NAMES[self.dtype])
+        return length
+
+    def _round_blocks(self, start: int, destination: memoryview) -> None:
         element_size, end = DTYPE_BITS[self.dtype] // 8, start + len(destination)
         end_index = -(-end // element_size)  # The range may begin or end within an element.
         for index in range(start // element_size, end_index, BLOCK_ELEMENT_COUNT):
