@@ -16,6 +16,7 @@ from weightcast.agent import cpu_load
 from weightcast.broadcast.state.pacing import MIN_SPARE_SHARE, compute_spare_rate
 from weightcast.system import control_group
 from weightcast.system.tasks import cancel_tasks
+from weightcast.versions.link import EngineLoad
 
 IDLE_SHARES = [1.0, 0.5, 0.0, 1.0]  # Of each core. Half of it is I/O wait.
 OWN_CORE_COUNT = 0.125
@@ -52,7 +53,7 @@ def measure_rates(tmp_path, monkeypatch):
         group="none",
         has_stat_file=True,
         steal_share=0.0,
-        has_inference=True,
+        engine_loads=(None,),
         has_requests=False,
     ):
         rates, remaining, clock = [], list(affinities), SimpleNamespace()
@@ -82,7 +83,7 @@ def measure_rates(tmp_path, monkeypatch):
         await advance_clock(0)
         pacer = SimpleNamespace(set_spare_rate=lambda rate, is_saturated: rates.append(rate))
         with pytest.raises(StopAsyncIteration):
-            await cpu_load.monitor_cpu_load(pacer, lambda: has_inference, lambda: has_requests)
+            await cpu_load.monitor_cpu_load(pacer, lambda: engine_loads, lambda: has_requests)
         return rates
 
     return measure
@@ -143,12 +144,43 @@ async def test_saturation_ends_only_with_idle_time(
     )
     pacer = SimpleNamespace(set_spare_rate=lambda rate, is_saturated: rates.append(rate))
     with pytest.raises(StopAsyncIteration):
-        await cpu_load.monitor_cpu_load(pacer, lambda: True, lambda: True)
+        await cpu_load.monitor_cpu_load(pacer, lambda: [None], lambda: True)
     assert rates == pytest.approx(expected_rates)
 
 
+@pytest.mark.parametrize(
+    ("engine_loads", "steal_share", "expected_load_share"),
+    [
+        ([EngineLoad(0.02, 0.04), EngineLoad(0.03, 0.01)], 0.0, 0.06),
+        ([EngineLoad(0.02, 0.04), EngineLoad(0.03, 0.01)], 0.5, 0.1),
+        ([EngineLoad(0.05, 0.1)] * 8, 0.0, 0.4),
+        ([EngineLoad(0.1, 0.9)], 0.0, 1.0),
+        ([EngineLoad(0.5, 0.01)], 0.5, 1.0),
+        ([EngineLoad(0.01, 0.01), None], 0.0, 1.0),
+    ],
+    ids=["paced", "paced with steal time", "many", "displaced", "busy with steal time", "unknown"],
+)
+async def test_only_the_workers_part_of_a_full_core_counts(
+    measure_rates, engine_loads, steal_share, expected_load_share
+):
+    rates = await measure_rates([{2}] * 3, steal_share=steal_share, engine_loads=engine_loads)
+    assert rates == [pytest.approx(compute_spare_rate(1, expected_load_share))] * 2
+
+
+@pytest.mark.parametrize("affinity", [{1, 2}, {0, 1, 2, 3}])
+async def test_all_load_counts_while_one_worker_is_always_runnable(measure_rates, affinity):
+    engine_loads = [EngineLoad(0.01, 0.01), EngineLoad(0.6, 0.4)]
+    expected = await measure_rates([affinity] * 2)
+    assert await measure_rates([affinity] * 2, engine_loads=engine_loads) == expected
+
+
+async def test_only_the_workers_part_of_a_shared_quota_counts(measure_rates):
+    rates = await measure_rates([{0, 3}] * 2, "version 2", engine_loads=[EngineLoad(0.15, 0.05)])
+    assert rates == [pytest.approx(compute_spare_rate(1.5, 0.2))]
+
+
 async def test_load_is_ignored_on_a_host_without_inference(measure_rates):
-    assert await measure_rates([{2}] * 2, has_inference=False) == [math.inf] * 2
+    assert await measure_rates([{2}] * 2, engine_loads=()) == [math.inf] * 2
 
 
 @pytest.mark.parametrize(
@@ -180,7 +212,7 @@ async def test_busy_unrelated_process_leaves_no_idle_time(monkeypatch):
                 set_spare_rate=lambda rate, is_saturated: states.append((rate, is_saturated))
             )
             task = asyncio.create_task(
-                cpu_load.monitor_cpu_load(pacer, lambda: True, lambda: False)
+                cpu_load.monitor_cpu_load(pacer, lambda: [None], lambda: False)
             )
             await wait_until_async(lambda: (MIN_SPARE_SHARE, True) in states)
             await cancel_tasks([task])

@@ -1,5 +1,6 @@
 """The part of P7 that a loaded machine can decide: the agent's share of a saturated core."""
 
+import contextlib
 import os
 import random
 import subprocess
@@ -10,6 +11,7 @@ from benchmarks.resource_usage import measure_process
 from tests.faults.check_progress import MIN_THROUGHPUT_RATIO
 from tests.faults.harness import MIB, StartScenario
 from tests.faults.workload import LoadProfile
+from weightcast import LocalVersions
 
 # At niceness 19, the kernel would give an unpaced agent most of the core. It ends with its parent.
 BUSY_PROGRAM = """import os, sys
@@ -22,7 +24,7 @@ def test_update_takes_less_of_a_saturated_core_than_p7_permits(start_scenario: S
     """Other load only makes the update longer, which lowers the share."""
     core = random.choice(sorted(os.sched_getaffinity(0)))
     command = [sys.executable, "-c", BUSY_PROGRAM, str(core), str(os.getpid())]
-    with subprocess.Popen(command) as busy_process:
+    with subprocess.Popen(command) as busy_process, contextlib.ExitStack() as stack:
         try:
             harness = start_scenario(
                 origin_count=1,
@@ -37,6 +39,8 @@ def test_update_takes_less_of_a_saturated_core_than_p7_permits(start_scenario: S
                     long_client_count=0,
                 ),
             )
+            # With an engine whose load is unknown, `busy_process` may be its inference.
+            stack.enter_context(LocalVersions(harness.cluster.agents[0].data_directory))
             time.sleep(1.5)  # The first version is not paced, and the rate falls over four samples.
             agent_pid = harness.cluster.agents[0].pid
             start_seconds, initial_usage = time.monotonic(), measure_process(agent_pid)

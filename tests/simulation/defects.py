@@ -8,6 +8,7 @@ from tests.support import log_defects
 from tests.support.log_defects import Defect
 from weightcast.agent.admission_writer import AdmissionWriter
 from weightcast.agent.backfill import Backfill
+from weightcast.agent.cpu_load import _compute_engine_share
 from weightcast.agent.history import History
 from weightcast.agent.host import Host
 from weightcast.agent.local_copy import LocalCopy
@@ -582,6 +583,12 @@ SIMULATED_DEFECTS = {
     ),
     "pacing_ignores_idle_time": SimulatedDefect(
         "returning_inference", "P4", [Defect(compute_spare_rate, "1 - LOAD", "0 - LOAD")]
+    ),
+    "unrelated_load_counts_as_inference": SimulatedDefect(
+        "unrelated_load", "P4", [Defect(_compute_engine_share, "len(loads) <", "len(loads) <=")]
+    ),
+    "run_queue_wait_is_ignored": SimulatedDefect(
+        "returning_inference", "P7", [Defect(_compute_engine_share, " + load.wait_share", "")]
     ),
     "pacing_defers_the_work_to_its_deadline": SimulatedDefect(
         "even_rate", "P7", [Defect(compute_required_rate, "return cpu_seconds /", "return 0 /")]

@@ -36,6 +36,8 @@ class Machine:
         self.core_count = DEFAULT_CORE_COUNT
         self.cpu_time_multiplier = 0.0  # Of the costs in processor.py.
         self.saturation_start_seconds = math.inf  # From then on, inference leaves no idle time.
+        self.is_load_unrelated = False  # Another process leaves none, and the workers do not wait.
+        self.engine_wait_seconds = 0.0  # Of each worker, as of `update_idle_seconds`.
         self.busy_end_seconds = 0.0  # Of the work that has been passed to `Kernel.use_processor`.
         self._idle_seconds = self._update_seconds = 0.0
 
@@ -44,6 +46,9 @@ class Machine:
         start_seconds = max(self._update_seconds, self.busy_end_seconds)
         end_seconds = min(now_seconds, self.saturation_start_seconds)
         self._idle_seconds += self.core_count * max(end_seconds - start_seconds, 0.0)
+        if not self.is_load_unrelated:
+            start_seconds = max(self._update_seconds, self.saturation_start_seconds)
+            self.engine_wait_seconds += max(now_seconds - start_seconds, 0.0)
         self._update_seconds = now_seconds
         return self._idle_seconds
 

@@ -139,7 +139,8 @@ class ProcessorModel:
         while usage.charges[0].end_seconds < start_seconds:
             usage.charges.popleft()
         detection_seconds = machine.saturation_start_seconds + DETECTION_SECONDS
-        if start_seconds > max(usage.paced_start_seconds, detection_seconds):
+        is_paced = start_seconds > max(usage.paced_start_seconds, detection_seconds)
+        if is_paced and not machine.is_load_unrelated:
             last_steps = {item.thread: item.step_index for item in usage.charges}
             total_seconds = sum(
                 item.cpu_seconds

@@ -737,6 +737,20 @@ def pace_only_saturated_host(world: World) -> None:
     require_events(world, "paced_window")
 
 
+@add_schedule("unrelated_load", host_core_count=1, model_bytes=12 * MIB)
+def ignore_unrelated_load(world: World) -> None:
+    """At 3% of the core, the update would take 6 s."""
+    machine = world.cluster.agents[0].machine
+    machine.update_idle_seconds(kernel.now_seconds)
+    machine.saturation_start_seconds, machine.is_load_unrelated = kernel.now_seconds, True
+    machine.cpu_time_multiplier = 12.0
+    kernel.sleep(DETECTION_SECONDS + WINDOW_SECONDS)
+    start_seconds = kernel.now_seconds
+    world.advance_fleet()
+    if kernel.now_seconds - start_seconds > 3.0:
+        kernel.fail("P4", "a host paces although its workers are idle")
+
+
 @add_schedule("paced_deadline", host_core_count=1, saturated_host_count=1, model_bytes=28 * MIB)
 def update_at_pacing_deadline(world: World) -> None:
     """At the spare rate, the update would take 74 s."""

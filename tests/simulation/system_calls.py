@@ -70,6 +70,13 @@ def _format_processor_times() -> str:
     return "".join(f"cpu{index} {row}\n" for index in range(machine.core_count))
 
 
+def _format_scheduler_statistics() -> str:
+    """Return a worker's schedstat. Saturating inference is always runnable."""
+    machine = kernel.process.machine
+    machine.update_idle_seconds(kernel.now_seconds)
+    return f"0 {int(1e9 * machine.engine_wait_seconds)} 1"
+
+
 def _replace_randomness() -> None:
     seed_generator = random.Random.seed
 
@@ -240,6 +247,7 @@ def _import_weightcast() -> None:
     from weightcast.archive import pack_writer
     from weightcast.broadcast import pacer
     from weightcast.system import available_memory, control_group, reaper, runtime
+    from weightcast.worker import load_meter
 
     def get_boot_id() -> str:
         return f"{kernel.process.machine.ip_address} {kernel.process.machine.boot_count}"
@@ -251,6 +259,7 @@ def _import_weightcast() -> None:
     available_memory.read_available_memory_bytes = lambda: DISK_BYTES
     control_group.PROCESS_DIRECTORY = Path(os.devnull)  # No machine has a control group.
     cpu_load.STAT_PATH = SimpleNamespace(read_text=_format_processor_times)
+    load_meter.SCHEDSTAT_PATH = SimpleNamespace(read_text=_format_scheduler_statistics)
     pacer.Pacer._thread_state = property(lambda _: kernel.thread.state, lambda *arguments: None)
     pack_writer._sync_file_range = lambda *arguments: kernel.enter_system_call()
     importlib.import_module("tests.simulation.cluster")

@@ -1,6 +1,7 @@
-"""Measures how much CPU time the host's other processes use, and tells the pacer.
+"""Measures how much CPU time inference needs, and tells the pacer.
 
-The kernel's totals cover every process: workers, external servers and the network stack.
+The kernel's totals cover every process: workers, external servers, the network stack and unrelated
+programs. They are an upper bound, which the workers' own measurements can lower.
 """
 
 import asyncio
@@ -8,13 +9,14 @@ import contextlib
 import math
 import os
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 from typing import NamedTuple
 
 from weightcast.broadcast.pacer import Pacer
 from weightcast.broadcast.state.pacing import MIN_SPARE_SHARE, compute_spare_rate
 from weightcast.system.control_group import read_cpu_quotas
+from weightcast.versions.link import EngineLoad
 
 SAMPLE_SECONDS = 0.25
 MAX_SATURATED_IDLE_SHARE = 0.05  # Above one tick of /proc/stat in a sample of one core.
@@ -60,31 +62,57 @@ def _compute_load_share(
     return max(used_share - own_cpu_seconds / total_seconds, 0.0)
 
 
-async def monitor_cpu_load(
-    pacer: Pacer, has_inference: Callable[[], bool], has_requests: Callable[[], bool]
-) -> None:
-    """Unless `has_inference()`, the load is a neighbor's, and the kernel's weights apply.
+def _compute_engine_share(
+    engine_loads: Sequence[EngineLoad | None], core_count: float, available_core_count: float
+) -> float:
+    """Return the most that inference can need of the cores. Steal time is not available.
 
-    If the counters are hidden or constant, a host that `has_requests()` counts as saturated.
+    A worker that is always runnable counts as the whole host, because it loses steps to any thread
+    that it shares a core with. One that mostly sleeps runs soon after it wakes, whatever the load.
+    """
+    loads = [load for load in engine_loads if load is not None]
+    if len(loads) < len(engine_loads):
+        return math.inf
+    available_share = available_core_count / core_count
+    return max(
+        sum(load.cpu_share for load in loads) / available_core_count,
+        *(load.cpu_share / available_share + load.wait_share for load in loads),
+    )
+
+
+async def monitor_cpu_load(
+    pacer: Pacer,
+    list_engine_loads: Callable[[], Sequence[EngineLoad | None]],
+    has_requests: Callable[[], bool],
+) -> None:
+    """`list_engine_loads` returns an item for each process that uses a version; None is unknown.
+
+    Without any, the load is a neighbor's, and the kernel's weights apply. If the counters are
+    hidden or constant, a host that `has_requests()` counts as saturated.
     """
     previous: list[CpuBudget] = []
-    previous_cpu_seconds, is_saturated = 0.0, False
+    previous_seconds, previous_cpu_seconds, is_saturated = 0.0, 0.0, False
     while True:
-        cpu_seconds, budgets = time.process_time(), list(read_cpu_budgets(time.monotonic()))
-        if not has_inference():
+        now_seconds, cpu_seconds = time.monotonic(), time.process_time()
+        budgets = list(read_cpu_budgets(now_seconds))
+        if not (engine_loads := list_engine_loads()):
             is_saturated = False
             pacer.set_spare_rate(math.inf, is_saturated=False)
         elif [item[0] for item in budgets] == [item[0] for item in previous]:
-            own_seconds = cpu_seconds - previous_cpu_seconds
-            loads = [
-                (new.core_count, _compute_load_share(old, new, own_seconds, is_saturated))
-                for old, new in zip(previous, budgets, strict=True)
-                if new.total_seconds > old.total_seconds
-            ] or [(len(os.sched_getaffinity(0)), float(has_requests()))]
+            own_seconds, loads = cpu_seconds - previous_cpu_seconds, []
+            for old, new in zip(previous, budgets, strict=True):
+                if (total_seconds := new.total_seconds - old.total_seconds) > 0:
+                    available_count = total_seconds / (now_seconds - previous_seconds)
+                    share = min(
+                        _compute_load_share(old, new, own_seconds, is_saturated),
+                        _compute_engine_share(engine_loads, new.core_count, available_count),
+                    )
+                    loads.append((new.core_count, share))
+            loads = loads or [(len(os.sched_getaffinity(0)), float(has_requests()))]
             rate, core_count = min(
                 (compute_spare_rate(count, share), count) for count, share in loads
             )
             is_saturated = rate <= MIN_SPARE_SHARE * core_count
             pacer.set_spare_rate(rate, is_saturated=is_saturated)
-        previous, previous_cpu_seconds = budgets, cpu_seconds
+        previous, previous_seconds, previous_cpu_seconds = budgets, now_seconds, cpu_seconds
         await asyncio.sleep(SAMPLE_SECONDS)

@@ -35,7 +35,13 @@ from weightcast.versions.layout import (
     RecordHeader,
     SlotState,
 )
-from weightcast.versions.link import EngineNotices, LinkServer, VersionReply, WorkerReport
+from weightcast.versions.link import (
+    EngineLoad,
+    EngineNotices,
+    LinkServer,
+    VersionReply,
+    WorkerReport,
+)
 from weightcast.versions.state import (
     HostState,
     OwnEngineState,
@@ -293,6 +299,10 @@ class Host:
     def has_workers(self) -> bool:
         """Any process that uses `LocalVersions` counts."""
         return bool(self._get_reports())
+
+    def list_engine_loads(self) -> list[EngineLoad | None]:
+        """Return an item for each process that `has_workers` counts. None is an unknown load."""
+        return [report.engine_load for report in self._get_reports()]
 
     def has_requests(self) -> bool:
         return any(

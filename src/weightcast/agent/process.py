@@ -99,7 +99,7 @@ async def serve_agent(
     monitor_load = partial(
         monitor_cpu_load,
         shared.pacer,
-        lambda: any(host.has_workers() for host in hosts),
+        lambda: [load for host in hosts for load in host.list_engine_loads()],
         lambda: any(host.has_requests() for host in hosts),
     )
     async with contextlib.AsyncExitStack() as stack:

@@ -8,6 +8,7 @@ engine calls a sink only on that loop.
 import asyncio
 from abc import ABC, abstractmethod
 from collections.abc import Callable, Sequence
+from enum import Enum, auto
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, NamedTuple, Protocol
 
@@ -148,7 +149,16 @@ class Model(ABC):
         """Stop reading the version's files. Also called after a failed or cancelled `load`."""
 
 
+class StepLocation(Enum):
+    """Where an engine computes, and so how much of its CPU load the worker can measure."""
+
+    EVENT_LOOP = auto()
+    THREAD = auto()  # Of the worker, and only for a request or a load.
+    SERVER = auto()
+
+
 class Engine(ABC):
+    step_location: StepLocation = StepLocation.SERVER
     # False: a model is usable as soon as `open_model` returns, and `load` is never called.
     # True: new requests stay on the previous version until `load` has returned.
     has_slow_load: bool = False

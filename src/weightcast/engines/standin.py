@@ -26,6 +26,7 @@ from weightcast.engines.interface import (
     Output,
     PromptDetails,
     Recomputer,
+    StepLocation,
     TopLogprobs,
 )
 from weightcast.engines.logprobs import LogprobOptions, parse_logprob_options
@@ -194,6 +195,8 @@ class StandinEngine(ReplicaEngine):
 
     All requests have the same interval, so a FIFO queue is also ordered by due time.
     """
+
+    step_location = StepLocation.EVENT_LOOP
 
     def __init__(
         self,

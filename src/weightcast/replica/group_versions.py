@@ -14,7 +14,7 @@ from weightcast.replica.link import DEFAULT_HOST_TIMEOUT_SECONDS, LeaderState
 from weightcast.replica.member import Member, Membership, OpenPartition
 from weightcast.system.runtime import wait_for_event
 from weightcast.system.tasks import call_on_loop, cancel_tasks, start_task
-from weightcast.versions.link import REPORT_INTERVAL_SECONDS, WorkerReport
+from weightcast.versions.link import REPORT_INTERVAL_SECONDS, EngineLoad, WorkerReport
 from weightcast.versions.local import LocalVersions
 from weightcast.versions.pin import VersionPin
 from weightcast.versions.state import VersionLoad, WorkerCounters, WorkerState, truncate_cause
@@ -40,6 +40,7 @@ class GroupVersions(LocalVersions):
     ) -> None:
         self.leader = Leader(self, host_timeout_seconds)
         self.member = Member(self, open_partition, host_timeout_seconds, self._report_as_member)
+        self.engine_load: EngineLoad | None = None  # For the next report.
         self._has_changed = asyncio.Event()
         self._host_timeout_seconds = host_timeout_seconds
         self._listen_address = ""  # A worker has its address in its state instead.
@@ -157,6 +158,7 @@ class GroupVersions(LocalVersions):
             waiting_version=self.leader.waiting_version,
             floor_version=self.member.requested_floor_version,
             target_version=self.leader.target_version or self.member.leader_state.target_version,
+            engine_load=self.engine_load,
         )
 
     def _report_as_member(self) -> None:

@@ -39,6 +39,13 @@ MAX_MISSED_KEEPALIVE_COUNT = 5
 MAX_VERSION_REQUEST_COUNT = 8  # Of one process at a time. Their replies fit in one message.
 
 
+class EngineLoad(msgspec.Struct, frozen=True, array_like=True):
+    """Of a worker that runs its engine's steps itself, in seconds per second."""
+
+    cpu_share: float  # Of all its threads.
+    wait_share: float  # Its event loop was runnable, and had no core.
+
+
 class WorkerReport(msgspec.Struct, frozen=True, array_like=True):
     pin_counts: dict[int, int] = {}  # By version.
     # The version that a slow engine serves, which the host should keep resident and leased; or 0.
@@ -58,6 +65,7 @@ class WorkerReport(msgspec.Struct, frozen=True, array_like=True):
     # Of `pin_old_version`: the versions and tags that it waits for, by a random ID, and its pins.
     version_requests: dict[int, int | str] = {}
     retained_versions: tuple[int, ...] = ()
+    engine_load: EngineLoad | None = None  # None: any load on the host may be its inference.
 
     @property
     def needs_link_keepalive(self) -> bool:

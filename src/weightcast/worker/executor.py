@@ -9,7 +9,7 @@ from functools import partial
 from pathlib import Path
 
 from weightcast.config import DEFAULT_MODEL, get_model_directory
-from weightcast.engines.interface import Engine, GenerationRequest, GenerationSink
+from weightcast.engines.interface import Engine, GenerationRequest, GenerationSink, StepLocation
 from weightcast.engines.registry import DEFAULT_RELOAD_DEADLINE_SECONDS
 from weightcast.engines.replica import open_partition
 from weightcast.errors import (
@@ -26,6 +26,7 @@ from weightcast.versions.state import WorkerCounters, WorkerState
 from weightcast.worker.adapter_pins import AdapterPins
 from weightcast.worker.fallback_file import FallbackFile
 from weightcast.worker.generation import Generation, GenerationCounters
+from weightcast.worker.load_meter import LoadMeter
 from weightcast.worker.request_queue import RequestQueue
 from weightcast.worker.served_version import ServedVersion
 from weightcast.worker.version_set import VersionSet
@@ -64,6 +65,7 @@ class Executor:
         self._capacity = capacity
         self._queue = RequestQueue(capacity, lambda: self.active_count)
         self._counters = GenerationCounters()
+        self._load_meter = LoadMeter()
         self._progress_step_count, self._progress_boot_seconds = 0, get_boot_seconds()
         self._stall_message = ""
         self._is_single_version = engine.max_loaded_versions == 1
@@ -118,6 +120,7 @@ class Executor:
                 self._update_served_versions()
                 self._revocations.read_record()
                 self._detect_stall()
+                self._update_engine_load()
                 self._announce_state()
                 await wait_for_event(self._wakeup, REPORT_INTERVAL_SECONDS)
         finally:
@@ -165,6 +168,8 @@ class Executor:
             request, sink, self._counters, self._revocations, is_queued=is_full
         )
         generation.pin_adapter(self._adapter_pins)
+        if self._engine.step_location is StepLocation.THREAD:
+            self._update_engine_load()
         if not served.pin.is_copied:
             self._versions.report_pin(served.version)
         if is_full:
@@ -301,6 +306,17 @@ class Executor:
                 f"the engine has produced no token for {STALL_TIMEOUT_SECONDS:g} s: "
                 f"running_count={sum(len(served.generations) for served in loaded)}"
             )
+
+    def _update_engine_load(self) -> None:
+        location = self._engine.step_location
+        if location is StepLocation.SERVER or (
+            location is StepLocation.THREAD
+            and any(served.generations or not served.is_loaded for served in self._set.served)
+        ):
+            self._load_meter.discard_window()
+            self._versions.engine_load = None
+        else:
+            self._versions.engine_load = self._load_meter.measure_load()
 
     def _announce_state(self) -> None:
         state = self.get_state()

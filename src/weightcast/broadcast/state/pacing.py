@@ -12,7 +12,7 @@ from weightcast.config import MAX_VERSION_LAG, MIB
 
 # Of a saturated host. Inference loses more: cache misses and the event loop are not charged.
 MIN_SPARE_SHARE = 0.03
-# Other processes keep this multiple of their recent CPU time. They may need more than they got, and
+# Inference keeps this multiple of its recent CPU time. It may need more than it got, and
 # inference that waits between its steps leaves idle time however much the agent delays it.
 LOAD_MARGIN_MULTIPLE = 1.5
 MAX_UPDATE_SECONDS = 20.0  # From the commit. The rest of P4's 30 s is for the engine's load.
@@ -33,7 +33,7 @@ MIN_RAMP_SHARE = 0.2
 
 
 def compute_spare_rate(core_count: float, load_share: float) -> float:
-    """`load_share` is the part of `core_count` that other processes have recently used."""
+    """`load_share` is the part of `core_count` that inference has recently needed."""
     return core_count * max(MIN_SPARE_SHARE, 1 - LOAD_MARGIN_MULTIPLE * load_share)
 
 

@@ -24,6 +24,7 @@ from weightcast.engines.interface import (
     Model,
     Output,
     Recomputer,
+    StepLocation,
 )
 from weightcast.engines.registry import DEFAULT_MAX_LOADED_ADAPTERS, EngineOptions
 from weightcast.engines.transformers.adapter import (
@@ -90,6 +91,7 @@ class TransformersEngine(Engine):
     """
 
     has_slow_load = True
+    step_location = StepLocation.THREAD
 
     def __init__(
         self,
