@@ -253,11 +253,18 @@ def test_release_with_another_hook_is_refused():
         check_hooks()
 
 
-def check_settings(config, **rope_attributes) -> None:
+def check_settings(config, overrides=None, **rope_attributes) -> None:
     from weightcast.engines.vllm_plugin.model_settings import check_model_settings
 
     vars(model := torch.nn.Module()).update(rope_attributes)
-    check_model_settings(model, mock.Mock(hf_text_config=config, max_model_len=512))
+    options = {"hf_overrides": {}, "hf_config_path": None} | (overrides or {})
+    check_model_settings(model, mock.Mock(hf_text_config=config, max_model_len=512, **options))
+
+
+def test_configuration_that_is_not_the_checkpoints_is_refused():
+    for name, value in {"hf_overrides": {"rms_norm_eps": 1.0}, "hf_config_path": "/other"}.items():
+        with pytest.raises(weightcast.ConfigurationError, match=name.replace("_", "-")):
+            check_settings(transformers.LlamaConfig(), {name: value})
 
 
 def test_long_rope_needs_only_the_factors_and_scale_of_transformers():

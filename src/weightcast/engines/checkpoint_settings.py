@@ -6,16 +6,17 @@ Saving a model rewrites these files, and adds or moves defaults, so their bytes 
 from pathlib import Path
 from typing import Any
 
+from weightcast.engines.default_settings import list_changed_defaults
 from weightcast.errors import InvalidWeightsError
 from weightcast.format.model_files import decode_configuration, format_names
 from weightcast.format.model_settings import flatten_settings, list_different_settings
 
 Settings = dict[str, Any]
 
-# Between releases of transformers, any other setting that one side omits is taken to have the
-# model's default on both.
+# Any other file or tokenizer setting that one side omits is taken to be the same on both.
 _REQUIRED_SETTINGS = ("chat template", "config.json", "vocabulary")
 _QUANTIZATION_FILE_NAMES = ("hf_quant_config.json", "quant_config.json", "quantize_config.json")
+_CONFIGURATION_KEY = "content of config.json"
 _RELEASE_KEY = "transformers_version"
 _RELEASE_SPECIFIC_KEY = "release-specific"  # Settings that only one release saves in one form.
 
@@ -33,7 +34,7 @@ def read_settings(directory: Path) -> Settings:
     if (path := directory / "config.json").exists():
         configuration = _read_object(path)
         flattened = dict(flatten_settings(configuration))
-        settings = {"config.json": True, **flattened}
+        settings = {"config.json": True, _CONFIGURATION_KEY: configuration, **flattened}
         settings[_RELEASE_KEY] = configuration.get(_RELEASE_KEY)
         # Only `model.save_pretrained` writes the architectures, and a Trainer rewrites token IDs.
         settings[_RELEASE_SPECIFIC_KEY] = {
@@ -95,12 +96,19 @@ def _read_tokenizer_settings(directory: Path, tokenizer: dict[str, Any]) -> Sett
 
 
 def list_changed_names(expected: Settings, actual: Settings) -> set[str]:
+    """This blocks."""
     names = set(list_different_settings(expected, actual, _REQUIRED_SETTINGS))
-    names -= {_RELEASE_KEY, _RELEASE_SPECIFIC_KEY}
+    names -= {_CONFIGURATION_KEY, _RELEASE_KEY, _RELEASE_SPECIFIC_KEY}
     if expected.get(_RELEASE_KEY) and expected[_RELEASE_KEY] == actual.get(_RELEASE_KEY):
         first, second = expected[_RELEASE_SPECIFIC_KEY], actual[_RELEASE_SPECIFIC_KEY]
         names |= {name for name in first | second if first.get(name) != second.get(name)}
+    elif not names and _CONFIGURATION_KEY in expected:
+        names = list_changed_defaults(expected[_CONFIGURATION_KEY], actual[_CONFIGURATION_KEY])
     return names
+
+
+def read_configuration_file(directory: Path) -> dict[str, Any]:
+    return _read_object(directory / "config.json")
 
 
 def check_adapter_settings(directory: Path, base_settings: Settings) -> None:

@@ -7,7 +7,7 @@ from typing import Any
 _IRRELEVANT_SETTING = re.compile(
     r"(^|\.)_|dtype|version|drop|use_cache|initializer|pad_token|auto_map|router_(aux|logits)"
 )
-_ROPE_CONTAINERS = ("rope_parameters", "rope_scaling")  # Older releases have rope_theta beside it.
+ROPE_CONTAINERS = ("rope_parameters", "rope_scaling")  # Older releases have rope_theta beside it.
 # Other architectures, such as Mistral, apply `sliding_window` even with use_sliding_window=false.
 _WINDOW_FLAG_MODEL_PREFIXES = ("qwen", "deepseek_ocr")
 # Stored settings have a null `sliding_window` for those too, so their window has its own name.
@@ -28,7 +28,7 @@ def flatten_settings(settings: dict[str, Any], prefix: str = "") -> Iterator[tup
             yield prefix + APPLIED_WINDOW_SETTING, settings["sliding_window"]
         settings = settings | {"sliding_window": None}
     for name, value in settings.items():
-        if name in _ROPE_CONTAINERS and isinstance(value, dict):
+        if name in ROPE_CONTAINERS and isinstance(value, dict):
             # Older releases save the settings of these layers without their type.
             if isinstance(full_attention := value.get("full_attention"), dict):
                 value = value | full_attention
@@ -36,7 +36,7 @@ def flatten_settings(settings: dict[str, Any], prefix: str = "") -> Iterator[tup
                 yield prefix + ("rope_type" if key == "type" else key), item
         elif isinstance(value, dict):
             yield from flatten_settings(value, f"{prefix}{name}.")
-        elif name not in _ROPE_CONTAINERS and not _IRRELEVANT_SETTING.search(prefix + name):
+        elif name not in ROPE_CONTAINERS and not _IRRELEVANT_SETTING.search(prefix + name):
             yield prefix + name, value
 
 

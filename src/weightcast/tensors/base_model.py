@@ -38,7 +38,7 @@ from weightcast.tensors.validation import read_configuration
 logger = logging.getLogger(__name__)
 
 DIGEST_FIELD = "tensor_digest"
-_SETTINGS_FIELD = "settings"  # Of config.json. The files of earlier releases lack it.
+SETTINGS_FIELD = "settings"  # Of config.json. The files of earlier releases lack it.
 # These do not change the logits, and a `token` may be an access token.
 _OMITTED_SETTING_SUFFIXES = ("architectures", "_token_id", "token")
 
@@ -70,7 +70,7 @@ def resolve_base_model_file(
             name,
         )
         return None
-    binding = {DIGEST_FIELD: digest, _SETTINGS_FIELD: _read_base_settings(name, revision)}
+    binding = {DIGEST_FIELD: digest, SETTINGS_FIELD: _read_base_settings(name, revision)}
     return SourceFile(BASE_MODEL_NAME, [MemorySegment.from_buffer(_encode_binding(binding))])
 
 
@@ -84,12 +84,12 @@ def encode_earlier_bindings(content: bytes) -> list[bytes]:
         binding = decode_configuration(content, BASE_MODEL_NAME)
     except InvalidWeightsError:
         return []
-    if not isinstance(settings := binding.get(_SETTINGS_FIELD), dict):
+    if not isinstance(settings := binding.get(SETTINGS_FIELD), dict):
         return []
     settings = {k: v for k, v in settings.items() if not k.endswith(APPLIED_WINDOW_SETTING)}
     return [
         msgspec.json.encode({DIGEST_FIELD: binding.get(DIGEST_FIELD)}),
-        _encode_binding(binding | {_SETTINGS_FIELD: settings}),
+        _encode_binding(binding | {SETTINGS_FIELD: settings}),
     ]
 
 
@@ -97,7 +97,7 @@ def list_changed_settings(
     binding: dict[str, Any], name_or_path: str, revision: str | None = None
 ) -> list[str]:
     """Compare a local model with `binding`, the content of an adapter's base_model.json."""
-    if not isinstance(expected := binding.get(_SETTINGS_FIELD), dict):
+    if not isinstance(expected := binding.get(SETTINGS_FIELD), dict):
         return []
     return list_different_settings(expected, _read_base_settings(name_or_path, revision))
 

@@ -307,15 +307,15 @@ async def test_adapter_requires_the_settings_of_its_base_model(
 ):
     base, adapter = tmp_path_factory.mktemp("base"), tmp_path_factory.mktemp("adapter")
     (base / "model.safetensors").write_bytes(encode_tensors(create_weights(0)))
-    (base / "config.json").write_text('{"rope_theta": 10000, "eos_token_id": 2, "token": "secret"}')
+    common_settings = mock_server.CONFIGURATION | {"model_type": "llama"}
+    base_settings = {"rope_theta": 10000, "eos_token_id": 2, "token": "secret"}
+    (base / "config.json").write_text(json.dumps(common_settings | base_settings))
     (adapter / "adapter_config.json").write_text(json.dumps({"base_model_name_or_path": str(base)}))
     files = encode_adapter_files(WEIGHTS)
     with contextlib.closing(InputFiles()) as inputs:
         files |= {file.name: read_segment(file, file.length) for file in inputs.open_files(adapter)}
     assert b"secret" not in files["base_model.json"]
-    Path(server.checkpoint, "config.json").write_text(
-        json.dumps(mock_server.CONFIGURATION | server_settings)
-    )
+    Path(server.checkpoint, "config.json").write_text(json.dumps(common_settings | server_settings))
     if cause:
         await check_refused(files, cause, loads_adapters=True)
     else:
@@ -372,6 +372,15 @@ async def test_patch_is_prepared_while_the_worker_waits_for_its_turn(host, serve
     assert update.preparation_id == prepared.preparation_id != superseded.preparation_id
 
 
+GEMMA_SETTINGS = {"model_type": "gemma3_text"}
+
+
+def create_saved_gemma_settings(factor: int) -> dict:
+    full_attention = {"rope_type": "linear", "factor": factor}
+    rope = {"full_attention": full_attention, "sliding_attention": {"rope_type": "default"}}
+    return GEMMA_SETTINGS | {"rope_parameters": rope}
+
+
 @pytest.mark.parametrize(
     ("original", "saved", "changed"),
     [
@@ -381,9 +390,9 @@ async def test_patch_is_prepared_while_the_worker_waits_for_its_turn(host, serve
             {"sliding_window": 32768, "use_sliding_window": True},
         ),
         (
-            {"rope_scaling": {"rope_type": "linear", "factor": 8}},
-            {"rope_parameters": {"full_attention": {"rope_type": "linear", "factor": 8}}},
-            {"rope_parameters": {"full_attention": {"rope_type": "linear", "factor": 4}}},
+            GEMMA_SETTINGS | {"rope_scaling": {"rope_type": "linear", "factor": 8}},
+            create_saved_gemma_settings(8),
+            create_saved_gemma_settings(4),
         ),
     ],
 )
@@ -419,3 +428,60 @@ def test_disabled_window_of_a_custom_qwen_configuration_may_become_null(tmp_path
         (tmp_path / name).mkdir()
         (tmp_path / name / "config.json").write_text(json.dumps(settings))
     check_initial_checkpoint(str(tmp_path / "server"), tmp_path / "version")
+
+
+LLAMA_SETTINGS = {"model_type": "llama", "hidden_size": 64, "num_attention_heads": 4}
+
+
+def write_configurations(directory, server_settings, version_settings):
+    for name, settings in {"server": server_settings, "version": version_settings}.items():
+        (directory / name).mkdir()
+        (directory / name / "config.json").write_text(json.dumps(settings))
+    return directory / "server", directory / "version"
+
+
+@pytest.mark.parametrize(
+    ("common_settings", "settings", "cause"),
+    [
+        ({}, {"head_dim": 16, "hidden_act": "silu", "rope_theta": 1e4, "use_cache": False}, None),
+        ({}, {"hidden_act": "gelu"}, "hidden_act"),
+        ({}, {"rope_parameters": {"rope_type": "default", "rope_theta": 1e6}}, "rope_theta"),
+        ({}, {"setting_of_the_server": 2}, "setting_of_the_server"),
+        ({"model_type": "mistral"}, {"sliding_window": None}, "sliding_window"),
+        ({"model_type": "custom"}, {}, None),
+        ({"model_type": "custom"}, {"hidden_act": "silu"}, "hidden_act .*default is unknown"),
+    ],
+)
+@pytest.mark.parametrize("is_on_server", [False, True])
+def test_setting_that_only_one_configuration_has_must_be_the_default(
+    tmp_path, is_on_server, common_settings, settings, cause
+):
+    common_settings = LLAMA_SETTINGS | common_settings
+    pair = (common_settings | settings, common_settings)
+    server, version = write_configurations(tmp_path, *(pair if is_on_server else pair[::-1]))
+    with pytest.raises(InvalidWeightsError, match=cause) if cause else contextlib.nullcontext():
+        check_initial_checkpoint(str(server), version)
+
+
+@pytest.mark.parametrize("activation", ["silu", "gelu"])
+@pytest.mark.parametrize("is_on_server", [False, True])
+async def test_setting_that_only_one_base_model_has_must_be_the_default(
+    server, host, open_executor, check_refused, tmp_path_factory, is_on_server, activation
+):
+    base, adapter = tmp_path_factory.mktemp("base"), tmp_path_factory.mktemp("adapter")
+    (base / "model.safetensors").write_bytes(encode_tensors(create_weights(0)))
+    for directory in (base, Path(server.checkpoint)):
+        settings = mock_server.CONFIGURATION | {"model_type": "llama"}
+        if (directory != base) == is_on_server:
+            settings["hidden_act"] = activation
+        (directory / "config.json").write_text(json.dumps(settings))
+    (adapter / "adapter_config.json").write_text(json.dumps({"base_model_name_or_path": str(base)}))
+    files = encode_adapter_files(WEIGHTS)
+    with contextlib.closing(InputFiles()) as inputs:
+        files |= {file.name: read_segment(file, file.length) for file in inputs.open_files(adapter)}
+    if activation == "gelu":
+        await check_refused(files, "in hidden_act", loads_adapters=True)
+    else:
+        await install_version(host, 1, files)
+        async with open_executor(loads_adapters=True) as executor:
+            await check_served(executor, WEIGHTS)

@@ -11,6 +11,15 @@ from transformers.modeling_rope_utils import ROPE_INIT_FUNCTIONS
 from weightcast.errors import ConfigurationError
 
 
+def refuse_overrides(values_by_option: dict[str, object]) -> None:
+    """The worker compares only config.json with the version."""
+    if options := [option for option, value in values_by_option.items() if value]:
+        raise ConfigurationError(
+            f"with {' and '.join(options)}, the server runs another model than the version's: "
+            "start it without, and put these settings into config.json of the learner's model"
+        )
+
+
 def check_window(
     name: str, window: int | None, expected_window: int | None, max_length: int, length_option: str
 ) -> None:

@@ -3,14 +3,21 @@
 from typing import Any
 
 from sglang.srt.layers.radix_attention import AttentionType, RadixAttention
+from sglang.srt.runtime_context import get_model
 
-from weightcast.engines.rank.model_settings import check_long_rope, check_window
+from weightcast.engines.rank.model_settings import check_long_rope, check_window, refuse_overrides
 from weightcast.engines.transformers.config import get_uniform_window, list_layer_windows
 
 _LENGTH_OPTION = "--context-length"
 
 
 def check_model_settings(model: Any, model_config: Any) -> None:
+    refuse_overrides(
+        {
+            "--json-model-override-args": model_config.model_override_args,
+            "--decrypted-config-file": get_model().decrypted_config_file,
+        }
+    )
     config, max_length = model_config.hf_text_config, model_config.context_len
     layers = {
         name: module

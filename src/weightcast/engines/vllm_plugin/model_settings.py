@@ -3,7 +3,7 @@
 import re
 from typing import Any
 
-from weightcast.engines.rank.model_settings import check_long_rope, check_window
+from weightcast.engines.rank.model_settings import check_long_rope, check_window, refuse_overrides
 from weightcast.engines.transformers.config import (
     list_layer_windows,
     list_unused_attention_settings,
@@ -14,6 +14,12 @@ _LENGTH_OPTION = "--max-model-len"
 
 
 def check_model_settings(model: Any, model_config: Any) -> None:
+    refuse_overrides(
+        {
+            "--hf-overrides": model_config.hf_overrides,
+            "--hf-config-path": model_config.hf_config_path not in (None, model_config.model),
+        }
+    )
     config = model_config.hf_text_config
     has_unused_window = "sliding_window" in list_unused_attention_settings(config)
     if has_unused_window and config.sliding_window < model_config.max_model_len:

@@ -3,7 +3,10 @@
 import asyncio
 from collections.abc import Container
 from pathlib import Path
+from typing import Any
 
+from weightcast.engines.checkpoint_settings import read_configuration_file
+from weightcast.engines.default_settings import list_changed_base_defaults
 from weightcast.engines.expected_weights import ExpectedWeights
 from weightcast.engines.external.checks.initial_checkpoint import check_initial_checkpoint
 from weightcast.engines.external.client import ServerError
@@ -12,6 +15,7 @@ from weightcast.errors import InvalidWeightsError
 from weightcast.format.model_files import BASE_MODEL_NAME, decode_configuration, format_names
 from weightcast.tensors.base_model import (
     DIGEST_FIELD,
+    SETTINGS_FIELD,
     compute_base_digest,
     find_model_directory,
     list_changed_settings,
@@ -34,12 +38,20 @@ async def check_base_model(
     await asyncio.to_thread(check_initial_checkpoint, checkpoint, directory)
     if expected_digest not in verified_digests:
         await _check_base_weights(api, checkpoint, expected_digest)
-    if names := await asyncio.to_thread(list_changed_settings, binding, checkpoint):
+    if names := await asyncio.to_thread(_list_changed_names, binding, checkpoint):
         raise InvalidWeightsError(
             f"the adapter is for another base model: config.json of the server's {checkpoint=} "
             f"differs from the learner's in {format_names(names)}"
         )
     return expected_digest
+
+
+def _list_changed_names(binding: dict[str, Any], checkpoint: str) -> set[str]:
+    names, expected = set(list_changed_settings(binding, checkpoint)), binding.get(SETTINGS_FIELD)
+    directory = find_model_directory(checkpoint)
+    if names or not (expected and isinstance(expected, dict) and directory):
+        return names
+    return list_changed_base_defaults(expected, read_configuration_file(directory))
 
 
 async def find_base_directory(checkpoint: str) -> Path:

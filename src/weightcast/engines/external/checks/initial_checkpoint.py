@@ -60,4 +60,4 @@ class ConfigurationCheck:
             self._settings = await asyncio.to_thread(read_settings, expected.directory) or None
         elif has_other_files:
             settings = await asyncio.to_thread(read_settings, expected.directory)
-            _compare_settings(settings, self._settings)
+            await asyncio.to_thread(_compare_settings, settings, self._settings)
