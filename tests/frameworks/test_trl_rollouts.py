@@ -5,6 +5,7 @@ import contextlib
 import dataclasses
 import itertools
 import queue
+from contextvars import Context
 from types import SimpleNamespace
 from unittest import mock
 
@@ -194,16 +195,14 @@ async def test_rollout_may_truncate_convert_and_extend_its_turns(loop):
     assert await loop.run_group(0, edit_turn) == SAMPLES
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a shared task's abort counts for its first group"
-)
-async def test_abort_that_a_shared_task_catches_drops_the_group_that_it_serves(loop):
+@pytest.mark.parametrize("prompt", [ABORTED_PROMPT, REFUSED_PROMPT])
+async def test_abort_that_a_shared_task_catches_drops_the_group_that_it_serves(loop, prompt):
     futures, tasks = asyncio.Queue(), []
 
     async def serve_turn():
         future = await futures.get()
         with contextlib.suppress(Exception):
-            await loop.generate_one_turn(ABORTED_PROMPT)
+            await loop.generate_one_turn(prompt)
         future.set_result([])
 
     async def start_shared_task():
@@ -217,5 +216,23 @@ async def test_abort_that_a_shared_task_catches_drops_the_group_that_it_serves(l
         return await future
 
     await asyncio.create_task(loop._generate_and_score_environment(start_shared_task, [], 0, None))
-    with contextlib.suppress(ConfigurationError):
-        assert await loop.run_group(1, request_turn) == []
+    assert await loop.run_group(1, request_turn) == []
+
+
+@pytest.mark.parametrize(
+    ("prompt", "has_task"), [(ABORTED_PROMPT, False), (ONCE_REFUSED_PROMPT, True)]
+)
+async def test_abort_in_a_rollouts_own_task_or_a_retry_drops_no_other_group(loop, prompt, has_task):
+    async def sample_turn():
+        turn = loop.generate_one_turn(prompt)
+        return [await (asyncio.create_task(turn) if has_task else turn)]
+
+    async def run_other_group():
+        if not tasks:
+            tasks.append(asyncio.create_task(loop.run_group(1, sample_turn), context=Context()))
+        await tasks[0]
+        return []
+
+    tasks = []
+    assert await loop.run_group(0, run_other_group) == SAMPLES
+    assert tasks[0].result() == (SAMPLES if has_task else [])

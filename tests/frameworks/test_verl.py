@@ -2,6 +2,8 @@
 
 import contextlib
 import itertools
+import sys
+from types import SimpleNamespace
 from unittest import mock
 
 import pytest
@@ -9,6 +11,7 @@ import torch
 from transformers import AutoModelForCausalLM
 from verl.checkpoint_engine import CheckpointEngineManager
 from verl.workers.config import CheckpointEngineConfig
+from verl.workers.rollout.replica import TokenOutput
 
 import weightcast
 from tests.frameworks.verl_processes import (
@@ -21,7 +24,6 @@ from tests.frameworks.verl_processes import (
 )
 from tests.support.cluster import wait_until
 from weightcast.frameworks.verl import WeightcastCheckpointEngine
-from weightcast.frameworks.verl_shards import export_shards
 
 KEPT_NAME = "model.norm.weight"
 
@@ -48,9 +50,7 @@ def create_receiver(agent, **options):
     return engine.receive_weights(global_steps=7)
 
 
-@pytest.mark.parametrize(
-    "options", [{}, {"shard_export": True, "keep_dtype": [], "wire_format": "delta_flush"}]
-)
+@pytest.mark.parametrize("options", [{}, {"shard_export": True, "wire_format": "delta_flush"}])
 def test_manager_delivers_each_sync_exactly(
     start_cluster, model_directory, tmp_path, monkeypatch, options
 ):
@@ -81,7 +81,7 @@ def test_manager_delivers_each_sync_exactly(
             manager.update_weights(global_steps)
             update_model(model)
             weights = {name: tensor.bfloat16() for name, tensor in model.state_dict().items()}
-            kept_weights = {} if options else {KEPT_NAME: model.state_dict()[KEPT_NAME].clone()}
+            kept_weights = {KEPT_NAME: model.state_dict()[KEPT_NAME].clone()}
             expected_weights.append(weights | kept_weights)
         manager.wait_for_weight_update()
 
@@ -131,13 +131,47 @@ def test_flushes_have_only_the_changes_from_what_the_server_is_known_to_hold(sta
         assert run_sync() == dense
 
 
-def test_shard_export_refuses_what_it_would_change(tmp_path):
-    options = {"agent_directory": tmp_path, "allow_mixed_versions": True, "shard_export": True}
-    with pytest.raises(weightcast.ConfigurationError, match="keep_dtype='bias'"):
-        WeightcastCheckpointEngine(1 << 20, extra_files=tmp_path, keep_dtype="bias", **options)
-    for strategy, message in {"megatron": "needs FSDP", "fsdp2": "verl's quantization"}.items():
-        with pytest.raises(weightcast.ConfigurationError, match=message):
-            export_shards(mock.Mock(engine_config=mock.Mock(strategy=strategy)))
+def create_training_engine(weights, **attributes):
+    engine = SimpleNamespace(module=torch.nn.Module(), _rollout_weight_quantizer=None)
+    engine.module.state_dict = lambda: weights
+    defaults = {"engine_config": SimpleNamespace(strategy="fsdp2"), "_is_lora": False}
+    vars(engine).update(defaults | attributes)
+    return engine
+
+
+async def send_shards(directory, engine):
+    """Return the tensors that the publisher gets."""
+    options = {"allow_mixed_versions": True, "shard_export": True, "extra_files": directory}
+    checkpoint_engine = WeightcastCheckpointEngine(1 << 20, agent_directory=directory, **options)
+    checkpoint_engine._publisher = publisher = mock.Mock()
+    checkpoint_engine.init_process_group("sync")
+    await checkpoint_engine.send_weights(engine)
+    return publisher.publish_async.call_args.args[0]
+
+
+@pytest.mark.parametrize(
+    ("attributes", "message"),
+    [
+        ({"engine_config": SimpleNamespace(strategy="megatron")}, "needs FSDP"),
+        ({"_rollout_weight_quantizer": object()}, "verl's quantization"),
+        ({"_is_lora": True}, "LoRA"),
+    ],
+)
+async def test_shard_export_refuses_what_it_would_change(tmp_path, attributes, message):
+    with pytest.raises(weightcast.ConfigurationError, match=message):
+        await send_shards(tmp_path, create_training_engine({}, **attributes))
+
+
+async def test_shard_export_keeps_scales_and_router_biases_and_refuses_an_overflow(tmp_path):
+    names = "mlp.gate.e_score_correction_bias", "mlp.up_proj.weight_scale_inv"
+    kept = dict.fromkeys(names, torch.tensor([1.001]))
+    kept["mlp.up_proj.weight"] = torch.ones(1).to(torch.float8_e4m3fn)
+    tensors = await send_shards(tmp_path, create_training_engine(kept | {"a": torch.ones(1)}))
+    expected_dtypes = {name: tensor.dtype for name, tensor in kept.items()} | {"a": torch.bfloat16}
+    assert {name: tensor.dtype for name, tensor in tensors.items()} == expected_dtypes
+    weights = {"a": torch.tensor([torch.finfo(torch.float32).max])}
+    with pytest.raises(weightcast.InvalidWeightsError, match="would become infinite"):
+        await send_shards(tmp_path, create_training_engine(weights))
 
 
 async def test_receiver_ignores_the_same_step_of_an_earlier_job(start_cluster):
@@ -178,3 +212,18 @@ async def test_receiver_refuses_a_partition(start_cluster):
 def test_mixed_versions_must_be_accepted(tmp_path):
     with pytest.raises(weightcast.ConfigurationError, match="allow_mixed_versions=true"):
         WeightcastCheckpointEngine(1 << 20, agent_directory=tmp_path)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="verl resumes on the new weights")
+async def test_trajectory_that_a_sync_interrupts_has_one_version(monkeypatch):
+    monkeypatch.setitem(sys.modules, "cachetools", mock.Mock())  # verl does not declare it.
+    from verl.workers.rollout.llm_server import FullyAsyncLLMServerClient, LLMServerClient
+
+    outputs = [
+        TokenOutput(token_ids=[step], stop_reason=reason, extra_fields={"global_steps": step})
+        for step, reason in enumerate(["aborted", "completed"])
+    ]
+    monkeypatch.setattr(LLMServerClient, "generate", mock.AsyncMock(side_effect=outputs))
+    client = FullyAsyncLLMServerClient(SimpleNamespace())
+    output = await client.generate("request", prompt_ids=[1], sampling_params={})
+    assert output.extra_fields["min_global_steps"] == output.extra_fields["max_global_steps"]

@@ -7,7 +7,6 @@ import multiprocessing
 import os
 from concurrent.futures import ProcessPoolExecutor
 from types import SimpleNamespace
-from unittest import mock
 
 import torch
 from torch.distributed.fsdp import fully_shard
@@ -15,7 +14,6 @@ from transformers import AutoModelForCausalLM
 from verl.checkpoint_engine import CheckpointEngineRegistry, CheckpointEngineWorker
 from verl.utils.import_utils import import_external_libs
 from verl.workers.config import RolloutConfig
-from verl.workers.engine.fsdp import transformer_impl
 from verl.workers.engine_workers import ActorRolloutRefWorker
 from verl.workers.rollout.sglang_rollout.delta_loader import apply_delta
 
@@ -36,6 +34,7 @@ class TrainerWorker:
     is_param_offload_enabled = False
     engine_config = SimpleNamespace(strategy="fsdp2")
     _rollout_weight_quantizer = None
+    _is_lora = False
 
     def __init__(self, config, model_directory):
         torch.distributed.init_process_group(
@@ -45,7 +44,7 @@ class TrainerWorker:
             world_size=int(os.environ["WORLD_SIZE"]),
         )
         model = AutoModelForCausalLM.from_pretrained(model_directory, dtype=torch.float32)
-        self.model = fully_shard(model)
+        self.model = self.module = fully_shard(model)
         self.actor = SimpleNamespace(engine=self)
         import_external_libs(config.custom_backend_module)
         self.checkpoint_engine = CheckpointEngineRegistry.new(
@@ -57,11 +56,6 @@ class TrainerWorker:
 
     def get_per_tensor_param(self):
         return ((name, t.full_tensor()) for name, t in self.model.state_dict().items()), None
-
-    def get_per_tensor_param_shard(self):
-        engine = SimpleNamespace(module=self.model, _is_lora=False)
-        with mock.patch.object(transformer_impl, "get_device_id", lambda: "cpu"):
-            return transformer_impl.FSDPEngine.get_per_tensor_param_shard(engine)
 
     def train_step(self):
         update_model(self.model)

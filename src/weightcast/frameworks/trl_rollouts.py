@@ -49,6 +49,7 @@ class _Group:
     session: asyncio.Task[_Session]
     remaining_rollout_count: int
     abort: RequestAbortedError | None = None
+    rollout_tasks: set[asyncio.Task[Any] | None] = field(default_factory=set)
     sampled_tokens: set[tuple[int, float]] = field(default_factory=set)  # See `_identify_tokens`.
     # The requests that an outage has failed, until a retry succeeds: by `id` of the kept payload.
     failed_requests: dict[int, tuple[object, Exception]] = field(default_factory=dict)
@@ -124,6 +125,7 @@ class WeightcastRolloutLoop(AsyncRolloutLoop):  # type: ignore[misc]
             self._groups[group_id] = _Group(task, self.config.num_generations)
         group = self._groups[group_id]
         _current_group.set(group)  # Each rollout is a task, and so has its own context.
+        group.rollout_tasks.add(asyncio.current_task())
         result = Rollout([], [], []), None
         try:
             await asyncio.shield(group.session)
@@ -188,21 +190,36 @@ class WeightcastRolloutLoop(AsyncRolloutLoop):  # type: ignore[misc]
         try:
             response = await send_with_retries()
         except RequestAbortedError as error:
-            self._get_running_group().abort = error
+            for affected_group in self._list_affected_groups(self._get_running_group()):
+                affected_group.abort = error
             raise
         except (aiohttp.ClientError, OSError) as error:
             status = error.status if isinstance(error, aiohttp.ClientResponseError) else 0
             if status // 100 == 4:  # A rollout may handle an invalid request, such as a long one.
-                group.failed_requests.pop(id(payload), None)
+                self._clear_failure(payload)
             else:
-                group.failed_requests[id(payload)] = payload, error
+                for affected_group in self._list_affected_groups(group):
+                    affected_group.failed_requests[id(payload)] = payload, error
             raise
-        group.failed_requests.pop(id(payload), None)
+        self._clear_failure(payload)
         group.sampled_tokens.update(_iterate_sampled_tokens(response))
         if self._audit_path is not None:
             with self._audit_path.open("a") as file:
                 file.write(json.dumps({"request": payload, "response": response}) + "\n")
         return response
+
+    def _list_affected_groups(self, group: _Group) -> list[_Group]:
+        """Return the groups that the current task may sample for, in the context of `group`.
+
+        A task that a rollout has started keeps that context, whichever group it then serves.
+        """
+        if asyncio.current_task() in group.rollout_tasks:
+            return [group]
+        return [group, *(item for item in self._groups.values() if item.remaining_rollout_count)]
+
+    def _clear_failure(self, payload: dict[str, Any]) -> None:
+        for group in self._groups.values():
+            group.failed_requests.pop(id(payload), None)
 
     def _get_running_group(self) -> _Group:
         if (group := _current_group.get()) is None:

@@ -16,7 +16,7 @@ from weightcast.errors import (
     RequestRefusedError,
     WeightcastError,
 )
-from weightcast.frameworks.casting import cast_tensors, parse_dtype
+from weightcast.frameworks.casting import NamedTensors, cast_tensors, parse_dtype
 from weightcast.frameworks.verl_flushes import Flush, encode_flush, split_into_buckets
 from weightcast.frameworks.verl_shards import export_shards
 from weightcast.publisher.distributed import DistributedPublisher
@@ -60,17 +60,16 @@ class WeightcastCheckpointEngine(CheckpointEngine):  # type: ignore[misc]
             )
         if wire_format not in ("named_tensors", "delta_flush"):
             raise ConfigurationError(f"{wire_format=} is not named_tensors or delta_flush")
-        if shard_export and (dtype not in (None, "bfloat16") or keep_dtype or not extra_files):
+        if shard_export and not extra_files:
             raise ConfigurationError(
-                "shard_export=true needs extra_files, for the checkpoint's tensor names, and makes "
-                f"every tensor bfloat16: got {extra_files=}, {dtype=}, {keep_dtype=}"
+                "shard_export=true needs extra_files, for the checkpoint's tensor names"
             )
         self.send_weights_takes_engine = shard_export
         self.wire_format = wire_format
         self._device_copy = device_copy
         self._bucket_size = bucket_size
         self._agent_directory = agent_directory
-        self._dtype = parse_dtype(dtype)
+        self._dtype = parse_dtype(dtype or ("bfloat16" if shard_export else None))
         self._keep_patterns = [keep_dtype] if isinstance(keep_dtype, str) else list(keep_dtype)
         self._extra_files = extra_files
         self._timeout_seconds = timeout_seconds
@@ -109,15 +108,20 @@ class WeightcastCheckpointEngine(CheckpointEngine):  # type: ignore[misc]
         is_first_sync = self._publisher is None
         self._publisher = self._publisher or DistributedPublisher(device_copy=self._device_copy)
         future = self._publisher.publish_async(
-            export_shards(weights)
-            if self.send_weights_takes_engine
-            else cast_tensors(weights, self._dtype, self._keep_patterns),
+            self._cast_weights(weights),
             {"global_steps": global_steps, "sync_id": self._sync_id},
             extra_files=self._extra_files,
             timeout_seconds=self._timeout_seconds,
         )
         if is_first_sync:  # A wrong token or schema then fails the job at once, with its cause.
             await asyncio.wrap_future(future)
+
+    def _cast_weights(self, weights: Any) -> NamedTensors | dict[str, torch.Tensor]:
+        if not self.send_weights_takes_engine:
+            return cast_tensors(weights, self._dtype, self._keep_patterns)
+        device = _get_device()  # verl may have offloaded the shards.
+        shards = ((name, shard.to(device)) for name, shard in export_shards(weights).items())
+        return dict(cast_tensors(shards, self._dtype, self._keep_patterns))
 
     def receive_weights(
         self, global_steps: int | None = None
