@@ -228,6 +228,7 @@ def test_plugin_reports_latent_attention_and_refuses_long_rope_factors():
     model, config = torch.nn.Module(), mock.Mock()
     mapping = mock.MagicMock(parameter_names=names, duplicated_tensor_names=[])
     config.parallel_config.enable_eplb, config.model_config.use_mla = False, True
+    config.model_config.hf_overrides, config.model_config.hf_config_path = {}, None
     handler = VllmRankHandler(model, config, mapping)
     assert handler.list_unadapted_names() == ["lm_head.weight", names[0]]
     vars(model).update(LONG_ROPE, long_factor=[2.0])
