@@ -141,7 +141,11 @@ def test_gateway_that_no_worker_accepts(cluster):
     (gateway,) = cluster.gateways
     gateway.command[:0] = ["env", f"WEIGHTCAST_API_KEY={'k' * 16}"]
     gateway.restart()
-    wait_until(lambda: "WEIGHTCAST_API_KEY" in send_request(cluster, gateway, "/health")[1])
+    wait_until(
+        lambda: (
+            "WEIGHTCAST_API_KEY" in send_request(cluster, gateway, "/health", api_key="k" * 16)[1]
+        )
+    )
     assert read_metrics(cluster, gateway)["weightcast_gateway_admitting_workers"] == 0
 
 

@@ -18,7 +18,7 @@ from weightcast.devtools.cluster.process import ServerProcess
 
 
 def send_request(
-    cluster: LocalCluster, server: ServerProcess, path: str, body: object = None
+    cluster: LocalCluster, server: ServerProcess, path: str, body: object = None, api_key: str = ""
 ) -> tuple[int, str]:
     """Return the status and text of a GET, or of a POST of `body`. Status 0 is a failed dial."""
     tls = cluster.spec.tls
@@ -29,10 +29,10 @@ def send_request(
     )
     with contextlib.closing(connection):
         try:
+            headers = {"Authorization": f"Bearer {api_key or cluster.config.api_key}"}
             if body is None:
-                connection.request("GET", path)
+                connection.request("GET", path, headers=headers if "/health" in path else {})
             else:
-                headers = {"Authorization": f"Bearer {cluster.config.api_key}"}
                 connection.request("POST", path, json.dumps(body), headers)
             response = connection.getresponse()
         except OSError as error:

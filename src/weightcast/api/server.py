@@ -118,6 +118,23 @@ def create_health_response(refusal: GenerationError | None, **fields: object) ->
     )
 
 
+def _remove_causes(response: web.Response) -> web.Response:
+    """Keep only the codes and numbers of a health response. Its texts name paths and addresses."""
+    assert isinstance(response.body, bytes), "create_json_response makes it"
+    body = msgspec.json.decode(response.body)
+    fields = {
+        name: value
+        for name, value in body.items()
+        if name in ("status", "weight_model") or isinstance(value, int | float | None)
+    }
+    if "error" in body:
+        fields["status"] = body["error"]["code"]
+    if response.status != 200:
+        fields["message"] = "for the cause, send the header `Authorization: Bearer API_KEY`"
+    response.body = _encode_json(fields)
+    return response
+
+
 def create_metrics_response(prefix: str, metrics: list[Metric]) -> web.Response:
     headers = {"Content-Type": METRICS_CONTENT_TYPE}
     return web.Response(body=format_metrics(prefix, metrics), headers=headers)
@@ -179,8 +196,14 @@ class ApiServer:
             finally:
                 self._stall_monitor.end_request(request)
 
+        async def handle_health_request(request: web.Request) -> web.StreamResponse:
+            response = await handle_request(request)
+            assert isinstance(response, web.Response), "a health response is not streamed"
+            return response if self._has_api_key(request) else _remove_causes(response)
+
+        route_handler = handle_health_request if path.startswith("/health") else handle_request
         self._application.router.add_route(
-            method, path, handle_request, expect_handler=answer_expect_header
+            method, path, route_handler, expect_handler=answer_expect_header
         )
 
     @asynccontextmanager
@@ -241,10 +264,13 @@ class ApiServer:
         for group in self._active_groups:
             group.discard_outputs(RequestAbortedError(message, code=abort_code))
 
-    def _check_api_key(self, request: web.Request) -> None:
+    def _has_api_key(self, request: web.Request) -> bool:
         scheme, _, api_key = request.headers.get("Authorization", "").partition(" ")
         is_valid = hmac.compare_digest(api_key.encode(errors="surrogateescape"), self._api_key)
-        if scheme.lower() != "bearer" or not is_valid:
+        return scheme.lower() == "bearer" and is_valid
+
+    def _check_api_key(self, request: web.Request) -> None:
+        if not self._has_api_key(request):
             raise InvalidRequestError(
                 "the header `Authorization: Bearer KEY` is missing or differs from "
                 "WEIGHTCAST_API_KEY",

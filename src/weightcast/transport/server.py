@@ -4,6 +4,7 @@ import asyncio
 import copy
 import functools
 import hmac
+import ipaddress
 import logging
 import os
 import socket
@@ -30,6 +31,7 @@ from weightcast.transport.router import Reply, Role, Router
 logger = logging.getLogger(__name__)
 
 MAX_HTTP_REQUEST_SIZE = 16384
+_UNHEALTHY_BODY = b"unhealthy: for the cause, request /health from the server's own host\n"
 _TLS_RECORD_MARKER = b"\x16"
 _TLS_HANDSHAKE_FAILURE_ALERT = b"\x15\x03\x03\x00\x02\x02\x28"
 
@@ -165,6 +167,14 @@ async def _peek_byte(accepted_socket: socket.socket) -> bytes:
     return accepted_socket.recv(1, socket.MSG_PEEK)
 
 
+def _is_peer_on_this_host(transport: asyncio.BaseTransport) -> bool:
+    local_address, peer_address = map(transport.get_extra_info, ("sockname", "peername"))
+    if not (local_address and peer_address):
+        return False
+    is_loopback = ipaddress.ip_address(local_address[0].removeprefix("::ffff:")).is_loopback
+    return bool(is_loopback or local_address[0] == peer_address[0])
+
+
 class _AcceptedConnection(Connection):
     """Answers the handshake or one HTTP request; only an authenticated peer gets the router."""
 
@@ -213,7 +223,8 @@ class _AcceptedConnection(Connection):
 
     async def _answer_http_request(self) -> None:
         method, _, remainder = self._http_request.decode("latin-1").partition(" ")
-        route = self._server.http_routes.get(remainder.partition(" ")[0].partition("?")[0])
+        path = remainder.partition(" ")[0].partition("?")[0]
+        route = self._server.http_routes.get(path)
         if self._lacks_tls:
             response = HttpResponse(400, "text/plain", b"this port requires TLS\n")
         elif method != "GET" or route is None:
@@ -221,6 +232,10 @@ class _AcceptedConnection(Connection):
         else:
             result = route()
             response = result if isinstance(result, HttpResponse) else await result
+            # Its causes name paths and addresses.
+            if path.startswith("/health") and not _is_peer_on_this_host(self.transport):
+                is_healthy = response.status == HTTPStatus.OK
+                response = response._replace(body=b"ok\n" if is_healthy else _UNHEALTHY_BODY)
         head = (
             f"HTTP/1.1 {response.status} {HTTPStatus(response.status).phrase}\r\n"
             f"Content-Type: {response.content_type}\r\nContent-Length: {len(response.body)}\r\n"
