@@ -10,4 +10,4 @@
 
 **Cost.** A custom rollout that samples in its own subtasks, as with `asyncio.gather`, loses all running groups at an abort. TRL's default rollout does not. A rollout that samples for another group in its own task is still detected only once one of those turns succeeds.
 
-**Test.** `test_abort_that_a_shared_task_catches_drops_the_group_that_it_serves` and `test_abort_in_a_rollouts_own_task_or_a_retry_drops_no_other_group`.
+**Test.** `test_abort_that_a_shared_task_catches_drops_the_group_that_it_serves` and `test_abort_in_a_rollouts_own_task_or_a_retry_drops_no_other_group`. The remaining case is the expected failure `test_abort_that_another_groups_rollout_catches_drops_the_group_that_it_serves`.

@@ -236,3 +236,24 @@ async def test_abort_in_a_rollouts_own_task_or_a_retry_drops_no_other_group(loop
     tasks = []
     assert await loop.run_group(0, run_other_group) == SAMPLES
     assert tasks[0].result() == (SAMPLES if has_task else [])
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="an abort in a rollout's task counts for its group"
+)
+async def test_abort_that_another_groups_rollout_catches_drops_the_group_that_it_serves(loop):
+    async def serve_turn():
+        await is_requested.wait()
+        with contextlib.suppress(Exception):
+            await loop.generate_one_turn(ABORTED_PROMPT)
+        is_served.set()
+        return []
+
+    async def request_turn():
+        is_requested.set()
+        await is_served.wait()
+        return []
+
+    is_requested, is_served = asyncio.Event(), asyncio.Event()
+    results = await asyncio.gather(loop.run_group(0, serve_turn), loop.run_group(1, request_turn))
+    assert results == [[], []]
