@@ -17,6 +17,8 @@ _VERSION_KEY = b"weightcast version root digest 1"
 
 
 def compute_root(nodes: list[bytes]) -> bytes:
+    if (kernels := get_kernels()) and (root := kernels.compute_root(nodes, _PARENT_KEY)):
+        return root
     while len(nodes) > 1:
         parents = [
             blake3(left + right, key=_PARENT_KEY).digest()

@@ -28,7 +28,7 @@ _DIAGONALS = ((0, 5, 10, 15), (1, 6, 11, 12), (2, 7, 8, 13), (3, 4, 9, 14))
 _ROTATIONS = ((16, 12), (8, 7))
 _ROUND_COUNT = 7
 _STAGE_COUNT = 4 * _ROUND_COUNT  # Each mixes one word into each column, or into each diagonal.
-_CHUNK_START, _CHUNK_END, _PARENT, _ROOT = 1, 2, 4, 8
+_CHUNK_START, _CHUNK_END, _PARENT, _ROOT, _KEYED_HASH = 1, 2, 4, 8, 16
 
 
 def hash_leaves(builder: Builder, content: Value, length: Value, digests: Value) -> None:
@@ -36,6 +36,17 @@ def hash_leaves(builder: Builder, content: Value, length: Value, digests: Value)
     with builder.loop_range(length, STEP_SIZE) as offset:
         step, next_step = content + offset, content + offset + STEP_SIZE
         builder.call_function(hash_step, step, offset, rows, digests, next_step, next_step)
+
+
+def compute_root(builder: Builder, nodes: Value, count: Value, key: Value, root: Value) -> None:
+    """Of the Merkle tree in format/digest.py. `count` is a power of two up to _NODE_COUNT."""
+    rows = builder.allocate_stack_buffer(CHAINING_VALUES_SIZE)
+    with builder.loop_range(count) as index:
+        for row_index in range(8):
+            word = builder.load_value(nodes + index * DIGEST_SIZE + 4 * row_index, INT32)
+            builder.store_value(rows + row_index * _ROW_SIZE + index * 4, word)
+    flags = _CHUNK_START | _CHUNK_END | _ROOT | _KEYED_HASH
+    builder.call_function(_merge_nodes, rows, count, key, flags, root)
 
 
 def hash_step(
@@ -74,21 +85,22 @@ def hash_step(
         for row_index, variable in enumerate(state):
             builder.store_value(rows + row_index * _ROW_SIZE + first_node_index * 4, variable.value)
     with builder.run_if(((offset + STEP_SIZE) % LEAF_SIZE).is_equal(0)):
-        _merge_nodes(builder, rows)
+        key = builder.allocate_stack_buffer(DIGEST_SIZE)
+        builder.store_value(key, builder.convert_value([*_INITIAL_WORDS], ir.VectorType(INT32, 8)))
         digest = digests + offset // LEAF_SIZE * DIGEST_SIZE
-        for row_index in range(8):
-            word = builder.load_value(rows + row_index * _ROW_SIZE, INT32)
-            builder.store_value(digest + 4 * row_index, word)
+        builder.call_function(_merge_nodes, rows, _NODE_COUNT, key, _PARENT, digest)
 
 
-def _merge_nodes(builder: Builder, rows: Value) -> None:
-    """Replace pairs of nodes by their parents, until the first node is the root."""
+def _merge_nodes(
+    builder: Builder, rows: Value, count: Value, key: Value, parent_flags: Value, root: Value
+) -> None:
+    """Replace pairs of nodes by their parents, until the first node is the root, and store that."""
     lane_count, vector_type = builder.lane_count, ir.VectorType(INT32, builder.lane_count)
     row_addresses = [rows + row_index * _ROW_SIZE for row_index in range(8)]
-    *key, counters = _create_vectors(builder, [*_INITIAL_WORDS, 0])
-    parent_count = Variable(builder, _NODE_COUNT // 2)
+    key_words = [builder.load_value(key + 4 * i, INT32).broadcast_to(vector_type) for i in range(8)]
+    counters, parent_count = builder.convert_value(0, vector_type), Variable(builder, count // 2)
     with builder.loop_while(lambda: parent_count.value > 0):
-        flags = _select_flag(parent_count.value.is_equal(1), _ROOT) | _PARENT
+        flags = _select_flag(parent_count.value.is_equal(1), _ROOT) | parent_flags.resize_to(INT32)
         with builder.loop_range(parent_count.value, lane_count) as parent_index:
             left_words, right_words = [], []
             for row in row_addresses:
@@ -96,10 +108,12 @@ def _merge_nodes(builder: Builder, rows: Value) -> None:
                 second = builder.load_value(row + parent_index * 8 + 4 * lane_count, vector_type)
                 left_words.append(first.shuffle_lanes(second, range(0, 2 * lane_count, 2)))
                 right_words.append(first.shuffle_lanes(second, range(1, 2 * lane_count, 2)))
-            words = _compress_block(key, left_words + right_words, counters, flags)
+            words = _compress_block(key_words, left_words + right_words, counters, flags)
             for row, word in zip(row_addresses, words, strict=True):
                 builder.store_value(row + parent_index * 4, word)
         parent_count.value //= 2
+    for row_index, row in enumerate(row_addresses):
+        builder.store_value(root + 4 * row_index, builder.load_value(row, INT32))
 
 
 def _load_message(builder: Builder, first_block: Value) -> list[Value]:

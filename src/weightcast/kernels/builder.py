@@ -6,7 +6,7 @@ those that remain at run time. Integers are unsigned, and an address is a 64-bit
 
 import contextlib
 from collections.abc import Callable, Iterable, Iterator
-from typing import Any
+from typing import Any, NamedTuple
 
 from llvmlite import ir
 
@@ -15,6 +15,11 @@ CACHE_LINE_SIZE = 64
 _BOOLEAN = ir.IntType(1)
 
 Operator = Callable[["Value", "Value | int"], "Value"]
+
+
+class Target(NamedTuple):
+    lane_count: int  # So many 32-bit integers fill a vector register.
+    can_compress_bytes: bool  # With `vpcompressb` of AVX-512 VBMI2.
 
 
 def _create_operator(method_name: str, *arguments: str) -> Operator:
@@ -50,9 +55,12 @@ class Value:
     is_unequal = _create_operator("icmp_unsigned", "!=")
 
     def resize_to(self, integer_type: Any) -> "Value":
-        llvm = self.builder.llvm
-        emit = llvm.zext if integer_type.width > self.type.width else llvm.trunc
-        return Value(self.builder, emit(self.llvm, integer_type))
+        """Resize an integer, or each lane of a vector."""
+        llvm, old_type, new_type = self.builder.llvm, self.type, integer_type
+        if isinstance(old_type, ir.VectorType):
+            old_type, new_type = old_type.element, ir.VectorType(integer_type, old_type.count)
+        emit = llvm.zext if integer_type.width > old_type.width else llvm.trunc
+        return Value(self.builder, emit(self.llvm, new_type))
 
     def view_as(self, value_type: Any) -> "Value":
         return Value(self.builder, self.builder.llvm.bitcast(self.llvm, value_type))
@@ -62,8 +70,18 @@ class Value:
 
     def shuffle_lanes(self, other: "Value", indexes: Iterable[int]) -> "Value":
         """`indexes` refer to the concatenation of both vectors."""
-        mask = ir.VectorType(INT32, self.type.count)(list(indexes))
+        lanes = list(indexes)
+        mask = ir.VectorType(INT32, len(lanes))(lanes)
         return Value(self.builder, self.builder.llvm.shuffle_vector(self.llvm, other.llvm, mask))
+
+    def compress_bytes(self, are_selected: "Value") -> "Value":
+        """Move the selected ones of 64 bytes to the first lanes. It needs `can_compress_bytes`."""
+        llvm, operands = self.builder.llvm, [self.llvm, self.llvm, are_selected.llvm]
+        signature = ir.FunctionType(self.type, [item.type for item in operands])
+        compress = llvm.module.declare_intrinsic(
+            "llvm.x86.avx512.mask.compress.v64i8", fnty=signature
+        )
+        return Value(self.builder, llvm.call(compress, operands))
 
     def broadcast_to(self, vector_type: Any) -> "Value":
         element = self.resize_to(vector_type.element).llvm
@@ -104,11 +122,12 @@ class Variable:
 
 
 class Builder:
-    """Emits one function. `lane_count` 32-bit integers fill a vector register."""
+    """Emits one function."""
 
-    def __init__(self, function: Any, lane_count: int) -> None:
+    def __init__(self, function: Any, target: Target) -> None:
         self.llvm = ir.IRBuilder(function.append_basic_block())
-        self.lane_count = lane_count
+        self.target = target
+        self.lane_count = target.lane_count
 
     def convert_value(self, value: Value | int | list[int], value_type: Any = INT64) -> Value:
         return value if isinstance(value, Value) else Value(self, value_type(value))
@@ -164,7 +183,7 @@ class Builder:
         self.llvm.ret(self.convert_value(value).llvm)
 
     def call_function(self, definition: Callable[..., Any], *arguments: Value | int) -> Value:
-        function = define_function(self.llvm.module, definition, self.lane_count)
+        function = define_function(self.llvm.module, definition, self.target)
         operands = [self.convert_value(argument).llvm for argument in arguments]
         return Value(self, self.llvm.call(function, operands))
 
@@ -172,13 +191,13 @@ class Builder:
         return self.llvm.inttoptr(address.llvm, value_type.as_pointer())
 
 
-def define_function(module: Any, definition: Callable[..., Any], lane_count: int) -> Any:
+def define_function(module: Any, definition: Callable[..., Any], target: Target) -> Any:
     """Add `definition(builder, *integers)` to `module` once. It may return an integer."""
     if definition.__name__ not in module.globals:
         signature = ir.FunctionType(INT64, [INT64] * (definition.__code__.co_argcount - 1))
         function = ir.Function(module, signature, definition.__name__)
         function.attributes.add("noinline")
-        builder = Builder(function, lane_count)
+        builder = Builder(function, target)
         result = definition(builder, *(Value(builder, item) for item in function.args))
         builder.return_value(result or 0)
     return module.globals[definition.__name__]

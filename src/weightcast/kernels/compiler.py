@@ -5,16 +5,23 @@ import ctypes
 import llvmlite.binding as llvm
 from llvmlite import ir
 
-from weightcast.kernels.blake3_kernel import hash_leaves
-from weightcast.kernels.builder import define_function
+from weightcast.kernels.blake3_kernel import compute_root, hash_leaves
+from weightcast.kernels.builder import Target, define_function
 from weightcast.kernels.cast_kernel import round_to_bfloat16
-from weightcast.kernels.delta_kernel import patch_chunks, scan_chunk, sum_changes
+from weightcast.kernels.delta_kernel import (
+    hash_and_sum_chunks,
+    patch_chunks,
+    scan_chunk,
+    sum_changes,
+)
 from weightcast.kernels.dense_kernel import join_two_planes, overwrite_if_dense
 from weightcast.kernels.interface import Kernels
 from weightcast.kernels.row_sum_kernel import scatter_elements, sum_rows
 
 _DEFINITIONS = (
     hash_leaves,
+    compute_root,
+    hash_and_sum_chunks,
     scan_chunk,
     sum_changes,
     patch_chunks,
@@ -24,6 +31,7 @@ _DEFINITIONS = (
     overwrite_if_dense,
     join_two_planes,
 )
+_SHORT_DEFINITIONS = (compute_root,)  # They keep the GIL: handing it over would take longer.
 
 
 def compile_kernels(cpu_name: str | None = None, lane_count: int | None = None) -> Kernels:
@@ -40,20 +48,20 @@ def compile_kernels(cpu_name: str | None = None, lane_count: int | None = None) 
     )
     source = ir.Module()
     source.triple, source.data_layout = machine.triple, str(machine.target_data)
-    functions = [
-        define_function(source, definition, lane_count or (16 if "+avx512f" in features else 8))
-        for definition in _DEFINITIONS
-    ]
+    target = Target(
+        lane_count or (16 if "+avx512f" in features else 8),
+        can_compress_bytes="+avx512vbmi2" in features and lane_count != 8,
+    )
+    functions = [define_function(source, definition, target) for definition in _DEFINITIONS]
     module = llvm.parse_assembly(str(source))
     passes = llvm.create_pass_builder(machine, llvm.create_pipeline_tuning_options(speed_level=1))
     passes.getModulePassManager().run(module, passes)
     engine = llvm.create_mcjit_compiler(module, machine)
     engine.finalize_object()
-    entry_points = [
-        ctypes.CFUNCTYPE(ctypes.c_int64, *[ctypes.c_int64] * len(function.args))(
-            engine.get_function_address(function.name)
-        )
-        for function in functions
-    ]
+    entry_points = []
+    for definition, function in zip(_DEFINITIONS, functions, strict=True):
+        create_type = ctypes.PYFUNCTYPE if definition in _SHORT_DEFINITIONS else ctypes.CFUNCTYPE
+        function_type = create_type(ctypes.c_int64, *[ctypes.c_int64] * len(function.args))
+        entry_points.append(function_type(engine.get_function_address(function.name)))
     engine.detach()  # The code is never freed: a daemon thread may run it until the process ends.
     return Kernels(*entry_points)

@@ -25,6 +25,7 @@ _WORDS_TYPE = ir.VectorType(INT16, _MASK_WORD_COUNT)
 # So many offsets are written per mask, whether it has them or not. A branch for each one would be
 # mispredicted half of the time.
 _OFFSET_BATCH_LENGTH = 4
+_CHANGE_BATCH_LENGTH = 32  # So many changes are split into planes at a time.
 _HASHES_SIZE = CHECKSUM_SIZE + 16
 
 
@@ -45,7 +46,11 @@ def scan_chunk(
     `plane_table` also has the plane of borrows. `digests` may be 0.
     """
     planes, borrows = _load_planes(plane_table), builder.load_value(plane_table + 8 * PLANE_COUNT)
-    word_offsets = builder.allocate_stack_buffer(STEP_SIZE + 2 * _OFFSET_BATCH_LENGTH)
+    # Each has a 16-bit integer for each change of a step, and room for a vector on either side.
+    word_offsets, words, old_words = (
+        builder.allocate_stack_buffer(STEP_SIZE + 4 * _MASK_WORD_COUNT) + 2 * _MASK_WORD_COUNT
+        for _ in range(3)
+    )
     part_reader, hashes = (
         _PartReader(builder, parts),
         _Hashes(length, results, digests, linear_keys),
@@ -69,13 +74,20 @@ def scan_chunk(
             word_offset = builder.load_value(word_offsets + position * 2, INT16).resize_to(INT64)
             word, old_word = (builder.load_value(x + word_offset, INT16) for x in (step, base_step))
             builder.store_value(written_step + word_offset, word)
-            gap, count = (offset + word_offset) // 2 - last_index.value, change_count.value
-            _store_in_planes(planes[:GAP_PLANE_COUNT], count, gap)
-            _store_in_planes(planes[GAP_PLANE_COUNT:], count, word - old_word + DIFFERENCE_BIAS)
-            builder.store_value(borrows + count, (word < old_word).resize_to(INT8))
-            last_index.value += gap
-            gap_bits.value |= gap
-            change_count.value += 1
+            builder.store_value(words + position * 2, word)
+            builder.store_value(old_words + position * 2, old_word)
+        with builder.run_if(step_count > 0):
+            outputs = [plane + change_count.value for plane in (*planes, borrows)]
+            first_offset, last_offset = (
+                builder.load_value(address, INT16).resize_to(INT64)
+                for address in (word_offsets, word_offsets + step_count * 2 - 2)
+            )
+            gap_bits.value |= _split_changes(word_offsets, words, old_words, step_count, outputs)
+            first_gap = (offset + first_offset) // 2 - last_index.value
+            _store_in_planes(outputs[:GAP_PLANE_COUNT], first_gap)
+            last_index.value = (offset + last_offset) // 2
+            gap_bits.value |= first_gap
+            change_count.value += step_count
         hashes.add_step(step, offset, early_steps[0], next_steps)
     hashes.store_checksum()
     builder.store_value(results + _HASHES_SIZE, change_count.value)
@@ -85,6 +97,10 @@ def scan_chunk(
 
 def sum_changes(builder: Builder, calls: Value, call_count: Value) -> None:
     _run_calls(_sum_chunk_changes, calls, call_count)
+
+
+def hash_and_sum_chunks(builder: Builder, calls: Value, call_count: Value) -> None:
+    _run_calls(_hash_and_sum_chunk, calls, call_count)
 
 
 def patch_chunks(builder: Builder, calls: Value, call_count: Value) -> None:
@@ -118,6 +134,23 @@ def _sum_chunk_changes(
         total.add_change(offset, (reader.read_difference() & 0xFFFF) - (borrow << 16))
     total.store_result(result)
     return 1
+
+
+def _hash_and_sum_chunk(
+    builder: Builder,
+    content: Value,
+    length: Value,
+    digests: Value,
+    linear_sum: Value,
+    linear_keys: Value,
+    linear_offset: Value,
+) -> None:
+    """`linear_offset` is the position of `content` for the linear checksum."""
+    rows = builder.allocate_stack_buffer(CHAINING_VALUES_SIZE)
+    with builder.loop_range(length, STEP_SIZE) as offset:
+        step, next_step = content + offset, content + offset + STEP_SIZE
+        builder.call_function(hash_step, step, offset, rows, digests, next_step, next_step)
+        builder.call_function(sum_step, linear_keys, linear_sum, step, linear_offset + offset, step)
 
 
 def _patch_chunk(
@@ -269,21 +302,69 @@ def _list_changed_words(
         builder.prefetch_range(next_step + offset, 2 * _MASK_WORD_COUNT)
         words = builder.load_value(step + offset, _WORDS_TYPE)
         are_changed = words.is_unequal(builder.load_value(base_step + offset, _WORDS_TYPE))
-        mask = Variable(builder, are_changed.view_as(INT64))
-        address = Variable(builder, output + count.value * 2)
-        count.value += mask.value.count_set_bits()
-
-        def store_batch() -> None:
-            for _ in range(_OFFSET_BATCH_LENGTH):
-                word_offset = offset + mask.value.count_trailing_zeros() * 2
-                builder.store_value(address.value, word_offset.resize_to(INT16))
-                address.value += 2
-                mask.value &= mask.value - 1
-
-        store_batch()
-        with builder.loop_while(lambda: mask.value > 0):
-            store_batch()
+        mask, address = are_changed.view_as(INT64), output + count.value * 2
+        count.value += mask.count_set_bits()
+        if builder.target.can_compress_bytes:
+            _store_compressed_offsets(are_changed, offset, address)
+        else:
+            _store_offsets(Variable(builder, mask), offset, Variable(builder, address))
     return count.value
+
+
+def _store_offsets(mask: Variable, offset: Value, address: Variable) -> None:
+    builder = offset.builder
+
+    def store_batch() -> None:
+        for _ in range(_OFFSET_BATCH_LENGTH):
+            word_offset = offset + mask.value.count_trailing_zeros() * 2
+            builder.store_value(address.value, word_offset.resize_to(INT16))
+            address.value += 2
+            mask.value &= mask.value - 1
+
+    store_batch()
+    with builder.loop_while(lambda: mask.value > 0):
+        store_batch()
+
+
+def _store_compressed_offsets(are_changed: Value, offset: Value, address: Value) -> None:
+    builder, half_count = offset.builder, _MASK_WORD_COUNT // 2
+    all_offsets = list(range(0, 2 * _MASK_WORD_COUNT, 2))
+    offsets = builder.convert_value(all_offsets, ir.VectorType(INT8, _MASK_WORD_COUNT))
+    offsets = offsets.compress_bytes(are_changed)
+
+    def store_half(start: int) -> None:
+        half = offsets.shuffle_lanes(offsets, range(start, start + half_count)).resize_to(INT16)
+        builder.store_value(address + 2 * start, half + offset.broadcast_to(half.type))
+
+    store_half(0)
+    with builder.run_if(are_changed.view_as(INT64).count_set_bits() > half_count):
+        store_half(half_count)
+
+
+def _split_changes(
+    word_offsets: Value, words: Value, old_words: Value, count: Value, outputs: list[Value]
+) -> Value:
+    """Write the planes and the borrows of a step's changes. Return 256 if a gap needs two bytes.
+
+    The first gap is 0. Up to _CHANGE_BATCH_LENGTH further bytes of each output are overwritten.
+    """
+    builder, batch_type = count.builder, ir.VectorType(INT16, _CHANGE_BATCH_LENGTH)
+    end = word_offsets + count * 2
+    builder.store_value(word_offsets - 2, builder.load_value(word_offsets, INT16))
+    builder.store_value(end, builder.load_value(end - 2, INT16).broadcast_to(batch_type))
+    gap_bits = Variable(builder, zeros := builder.convert_value(0, batch_type))
+    with builder.loop_range(count, _CHANGE_BATCH_LENGTH) as position:
+        offsets, previous_offsets, new, old = (
+            builder.load_value(address + position * 2, batch_type)
+            for address in (word_offsets, word_offsets - 2, words, old_words)
+        )
+        gaps, differences = offsets - previous_offsets >> 1, new - old + DIFFERENCE_BIAS
+        gap_bits.value |= gaps
+        values = gaps, gaps >> 8, zeros, differences, differences >> 8, new < old
+        for output, value in zip(outputs, values, strict=True):
+            builder.store_value(output + position, value.resize_to(INT8))
+    has_long_gap = (gap_bits.value > 255).view_as(ir.IntType(_CHANGE_BATCH_LENGTH)) > 0
+    return has_long_gap.resize_to(INT64) << 8
 
 
 def _add_to_word(address: Value, difference: Value) -> None:
@@ -295,9 +376,9 @@ def _load_planes(table: Value) -> list[Value]:
     return [table.builder.load_value(table + 8 * index) for index in range(PLANE_COUNT)]
 
 
-def _store_in_planes(planes: list[Value], position: Value, value: Value) -> None:
+def _store_in_planes(planes: list[Value], value: Value) -> None:
     for index, plane in enumerate(planes):
-        value.builder.store_value(plane + position, (value >> 8 * index).resize_to(INT8))
+        value.builder.store_value(plane, (value >> 8 * index).resize_to(INT8))
 
 
 def _load_from_planes(planes: list[Value], position: Value) -> Value:

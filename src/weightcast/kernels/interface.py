@@ -5,6 +5,7 @@ of each file. See journal/sparse-path.md.
 """
 
 import array
+import ctypes
 import struct
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
@@ -30,6 +31,9 @@ LINEAR_BLOCK_SIZE = 4 * KIB  # Of format/linear_checksum.py.
 SCAN_SCRATCH_RATIO = 2
 _MAX_COPIED_SHARE = 1 / 96  # Changes per byte. At six bytes each, they take a sixteenth of a chunk.
 _RESULTS = struct.Struct(f"<{CHECKSUM_SIZE}s4Q")  # Then the lanes, the change count and gap bits.
+
+_MAX_ROOT_NODE_COUNT = 256  # A leaf has so many nodes, and the same kernel merges them.
+_EMPTY_ARRAY_TYPE = ctypes.c_char * 0
 
 Buffer = bytes | bytearray | memoryview
 
@@ -67,6 +71,8 @@ class Kernels:
     """Thread-safe. Every chunk must consist of whole leaves."""
 
     _hash_leaves: Callable[..., int]
+    _compute_root: Callable[..., int]
+    _hash_and_sum_chunks: Callable[..., int]
     _scan_chunk: Callable[..., int]
     _sum_changes: Callable[..., int]
     _patch_chunks: Callable[..., int]
@@ -136,6 +142,36 @@ class Kernels:
         _call_kernel(self._hash_leaves, content, content.nbytes, digests)
         return _split_digests(digests)
 
+    def compute_root(self, nodes: Sequence[bytes], key: bytes) -> bytes | None:
+        """Merge pairs with keyed BLAKE3. Return None unless the tree is full and fits a chunk."""
+        count, content = len(nodes), bytearray().join([key, *nodes])
+        is_supported = 1 < count <= _MAX_ROOT_NODE_COUNT and count.bit_count() == 1
+        if not is_supported or len(content) != (1 + count) * DIGEST_SIZE:
+            return None
+        address = _get_address(content)
+        self._compute_root(address + DIGEST_SIZE, count, address, address + DIGEST_SIZE)
+        return bytes(content[DIGEST_SIZE : 2 * DIGEST_SIZE])
+
+    def hash_and_sum_chunks(
+        self, chunks: Sequence[tuple[memoryview, int]], linear_keys: bytes
+    ) -> list[tuple[list[bytes], Sequence[int]]]:
+        """Return the leaf digests and the linear lanes of each content, from one read of it.
+
+        Each content comes with its offset for the linear checksum, a multiple of LEAF_SIZE.
+        """
+        calls, outputs, keys_address = [], [], _get_address(linear_keys)
+        for content, offset in chunks:
+            if offset < 0 or offset % LEAF_SIZE:
+                raise ValueError(f"{offset=} must be a multiple of {LEAF_SIZE}")
+            _check_linear_keys(linear_keys, offset + content.nbytes)
+            digests = bytearray(_count_leaves(content.nbytes) * DIGEST_SIZE)
+            outputs.append((digests, lanes := array.array("Q", [0, 0])))
+            calls.append(
+                (content, content.nbytes, digests, memoryview(lanes), keys_address, offset)
+            )
+        _call_for_each(self._hash_and_sum_chunks, calls)
+        return [(_split_digests(digests), lanes.tolist()) for digests, lanes in outputs]
+
     def scan_chunk(
         self,
         parts: Sequence[memoryview],
@@ -161,13 +197,14 @@ class Kernels:
         plane_length = SCAN_SCRATCH_RATIO * length // (PLANE_COUNT + 1)
         planes = numpy.ndarray((PLANE_COUNT + 1, plane_length), numpy.uint8, scratch)
         part_table = _pack_table([x for part in parts for x in (_get_address(part), part.nbytes)])
-        plane_table = _pack_table([plane.ctypes.data for plane in planes])
+        start = _get_address(scratch)
+        plane_table = _pack_table([*range(start, start + planes.size, plane_length)])
         inputs = part_table, base, length, is_in_place, int(_MAX_EXCESS_SHARE * length / 2)
         if not _call_kernel(self._scan_chunk, *inputs, plane_table, *buffers.arguments):
             return None
         *_, change_count, gap_bits = _RESULTS.unpack(buffers.results)
         planes, is_in_scratch = planes[:, :change_count], change_count > _MAX_COPIED_SHARE * length
-        *views, borrows = (plane.data for plane in (planes if is_in_scratch else planes.copy()))
+        *views, borrows = map(memoryview, planes if is_in_scratch else planes.copy())
         gap_plane_count = max(1, (gap_bits.bit_length() + 7) // 8)
         changes = Changes(views[:gap_plane_count], views[GAP_PLANE_COUNT:])
         return ChunkScan(changes, borrows, buffers.read_hashes(), is_in_scratch)
@@ -285,6 +322,11 @@ def _convert_argument(argument: int | Buffer) -> int:
 
 
 def _get_address(buffer: Buffer) -> int:
+    """ctypes takes a sixth of numpy's time, but refuses a read-only view."""
+    if isinstance(buffer, bytes):
+        return ctypes.c_size_t.from_buffer(ctypes.c_char_p(buffer)).value
+    if isinstance(buffer, bytearray) or not buffer.readonly:
+        return ctypes.addressof(_EMPTY_ARRAY_TYPE.from_buffer(buffer))
     import numpy  # Processes that only read digests do not need it.
 
     return numpy.frombuffer(buffer, numpy.uint8).ctypes.data
@@ -295,4 +337,4 @@ def _pack_table(values: list[int]) -> bytes:
 
 
 def _split_digests(digests: bytearray) -> list[bytes]:
-    return [digest for (digest,) in struct.iter_unpack(f"{DIGEST_SIZE}s", digests)]
+    return list(struct.unpack(f"{DIGEST_SIZE}s" * (len(digests) // DIGEST_SIZE), digests))

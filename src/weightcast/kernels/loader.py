@@ -9,10 +9,12 @@ from blake3 import blake3
 from xxhash import xxh3_128_digest
 
 from weightcast.errors import ChecksumMismatchError
-from weightcast.kernels.interface import LEAF_SIZE, ChunkPatch, Kernels
+from weightcast.kernels.interface import DIGEST_SIZE, LEAF_SIZE, ChunkPatch, Kernels
 from weightcast.system.heap import release_library_pages
 
 logger = logging.getLogger(__name__)
+
+_VERIFIED_NODE_COUNT = 64  # The leaves of the largest chunk.
 
 _kernels: Kernels | None = None
 _start_lock = threading.Lock()  # The first caller keeps it.
@@ -49,3 +51,10 @@ def _verify_hashes(kernels: Kernels) -> None:
     [hashes] = kernels.patch_chunks([ChunkPatch(leaf, (), leaf)])
     if hashes is None or hashes[:2] != (xxh3_128_digest(leaf), [blake3(leaf).digest()]):
         raise ChecksumMismatchError("a kernel's hashes differ from those of blake3 and xxhash")
+    key, *nodes = (bytes(leaf[index:][:DIGEST_SIZE]) for index in range(1 + _VERIFIED_NODE_COUNT))
+    root = kernels.compute_root(nodes, key)
+    while len(nodes) > 1:
+        pairs = zip(nodes[::2], nodes[1::2], strict=True)
+        nodes = [blake3(left + right, key=key).digest() for left, right in pairs]
+    if [root] != nodes:
+        raise ChecksumMismatchError("a kernel's Merkle root differs from that of blake3")

@@ -274,13 +274,12 @@ class WindowEncoder:
             (c, c.hashes) for c in chunks if c.payload and c.hashes and not c.hashes.leaf_digests
         ]
         if pairs and (kernels := get_kernels()):
-            views = (self._snapshot.data.get_range(chunk.byte_range) for chunk, _ in pairs)
-            patches = [ChunkPatch(content, (), content) for content in views]
-            all_hashes = kernels.patch_chunks(patches, linear_keys=KERNEL_KEYS)
-            for (chunk, expected), hashes in zip(pairs, all_hashes, strict=True):
-                if not hashes or hashes.linear_lanes != expected.linear_lanes:
+            views = [(self._snapshot.data.get_range(chunk.byte_range), 0) for chunk, _ in pairs]
+            results = kernels.hash_and_sum_chunks(views, KERNEL_KEYS)
+            for (chunk, hashes), (leaf_digests, lanes) in zip(pairs, results, strict=True):
+                if lanes != hashes.linear_lanes:
                     raise create_memory_error(chunk.byte_range)
-                chunk.hashes = hashes
+                chunk.hashes = hashes._replace(leaf_digests=leaf_digests)
 
     def _compute_row(self, chunk: Chunk) -> ChunkRow:
         """Nothing confirms the XXH3 of a raw chunk later, so the library computes that."""
