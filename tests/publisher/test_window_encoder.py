@@ -143,7 +143,7 @@ def test_dense_chunk_is_not_scanned(monkeypatch, is_sparse):
     scanned_contents, scan_chunk = [], Kernels.scan_chunk
     monkeypatch.setattr(Kernels, "scan_chunk", record_scan)
     assert list_encodings(run_job("in place", fields={"is_sparse": is_sparse})) == SPARSE_ENCODINGS
-    assert scanned_contents == ([BASE[:MIB], CONTENT[:MIB]] if get_kernels() else [])
+    assert scanned_contents == ([CONTENT[:MIB]] if get_kernels() else [])
 
 
 @pytest.mark.parametrize("fault", [None, "lost change", "stale base", "corrupt copy"])

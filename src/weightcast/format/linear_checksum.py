@@ -16,8 +16,9 @@ from typing import Any
 import numpy
 from numpy.typing import NDArray
 
+from weightcast.format.digest import compute_root
 from weightcast.format.manifest import MAX_CHUNK_SIZE
-from weightcast.kernels.interface import LINEAR_BLOCK_SIZE
+from weightcast.kernels.interface import LINEAR_BLOCK_SIZE, Kernels
 
 LANE_COUNT = 2
 BLOCK_SIZE = LINEAR_BLOCK_SIZE
@@ -60,6 +61,14 @@ KERNEL_KEYS = (
     WORD_KEYS.astype("<u4").tobytes()
     + compute_block_keys(numpy.arange(MAX_CHUNK_SIZE // BLOCK_SIZE)).T.tobytes()
 )
+
+
+def hash_and_sum_chunk(
+    kernels: Kernels, content: memoryview, offset: int = 0
+) -> tuple[bytes, LinearChecksum]:
+    """Return `hash_chunk` and the checksum at `offset`, from one read of whole leaves."""
+    [(leaf_digests, lanes)] = kernels.hash_and_sum_chunks([(content, offset)], KERNEL_KEYS)
+    return compute_root(leaf_digests), LinearChecksum(*lanes)
 
 
 def compute_linear_checksum(content: bytes | memoryview, offset: int = 0) -> LinearChecksum:

@@ -71,8 +71,12 @@ def plan_delta_upload(version: NewVersion, manifest: Manifest, read_base: RangeR
     """`manifest` has a base. Its chunks are enlarged if the update is sparse."""
     if not is_sparse_update(version, manifest, read_base):
         return manifest
-    chunk_size = _choose_chunk_size(manifest.total_size, SPARSE_CHUNK_SIZE, SPARSE_CHUNK_COUNT)
+    chunk_size = choose_sparse_chunk_size(manifest.total_size)
     return msgspec.structs.replace(manifest, chunk_size=chunk_size, is_sparse=True)
+
+
+def choose_sparse_chunk_size(total_size: int) -> int:
+    return _choose_chunk_size(total_size, SPARSE_CHUNK_SIZE, SPARSE_CHUNK_COUNT)
 
 
 def is_sparse_update(

@@ -26,7 +26,12 @@ from weightcast.errors import ChecksumMismatchError
 from weightcast.format.chunk_table import ChunkRow
 from weightcast.format.digest import compute_root, hash_chunk
 from weightcast.format.encoding import EncodedChunk, Encoding
-from weightcast.format.linear_checksum import KERNEL_KEYS, LinearChecksum, compute_linear_checksum
+from weightcast.format.linear_checksum import (
+    KERNEL_KEYS,
+    LinearChecksum,
+    compute_linear_checksum,
+    hash_and_sum_chunk,
+)
 from weightcast.format.manifest import MAX_CHUNK_SIZE, ChunkRange, Manifest
 from weightcast.kernels.interface import (
     SCAN_SCRATCH_RATIO,
@@ -37,6 +42,7 @@ from weightcast.kernels.interface import (
 )
 from weightcast.kernels.loader import get_kernels
 from weightcast.publisher.base import Base
+from weightcast.publisher.planning import choose_sparse_chunk_size
 from weightcast.publisher.snapshot import Snapshot
 from weightcast.system.heap import allocate_buffer
 from weightcast.tensors.source import slice_views
@@ -92,6 +98,11 @@ class WindowEncoder:
         )
         self._is_in_place = base is not None and base.data.files is snapshot.data.files
         self._buffers = _Buffers()
+        self._sparse_chunk_size = max(
+            manifest.chunk_size, choose_sparse_chunk_size(manifest.total_size)
+        )
+        # The lengths and checksums of raw chunks, by the chunk of a sparse update that has them.
+        self._raw_checksums: dict[ChunkRange, list[tuple[int, LinearChecksum]]] = {}
 
     def compare_window(
         self, window: ChunkRange, *, may_be_dense: bool, hashes_leaves: bool
@@ -211,17 +222,13 @@ class WindowEncoder:
     def _get_base_checksum(
         self, kernels: Kernels, chunk: Chunk, content: memoryview, is_intact: Callable[[], bool]
     ) -> LinearChecksum | None:
-        """Unless that chunk of the base was a kernel's delta, its own bytes give it, if intact."""
+        """Unless a kernel has summed that chunk of the base, its own bytes give it, if intact."""
         if checksum := self._base_checksums.get(chunk.byte_range):
             return checksum
-        scratch = self._buffers.scratch
-        scan = kernels.scan_chunk([content], content, scratch, KERNEL_KEYS, hashes_leaves=True)
-        if scan is None:
-            return None
+        digest, checksum = hash_and_sum_chunk(kernels, content)
         base = self._base if self._manifest.base_extents is None else None
-        digest = compute_root(scan.hashes.leaf_digests)
         is_checked = base is not None and base.has_chunk(chunk.byte_range, digest)
-        return _get_checksum(scan.hashes) if is_checked or is_intact() else None
+        return checksum if is_checked or is_intact() else None
 
     def _apply_device_changes(self, chunk: Chunk, base: Base) -> bool:
         """Return False, and leave the base, unless a device has found the changes from it."""
@@ -285,7 +292,7 @@ class WindowEncoder:
         """Nothing confirms the XXH3 of a raw chunk later, so the library computes that."""
         content = self._snapshot.data.get_range(chunk.byte_range)
         if (hashes := chunk.hashes) is None:
-            return ChunkRow.from_content(content)
+            return self._compute_raw_row(chunk.byte_range, content)
         self._snapshot.linear_checksums[chunk.byte_range] = checksum = _get_checksum(hashes)
         if chunk.payload:
             return ChunkRow(compute_root(hashes.leaf_digests), hashes.checksum)
@@ -293,6 +300,21 @@ class WindowEncoder:
         if compute_linear_checksum(content) != checksum:
             raise create_memory_error(chunk.byte_range)
         return row
+
+    def _compute_raw_row(self, byte_range: ChunkRange, content: memoryview) -> ChunkRow:
+        """Sum it too, so that the next update need not read it to prove a delta from it."""
+        if (kernels := get_kernels(byte_range.length)) is None:
+            return ChunkRow.from_content(content)
+        file_index, offset, length = byte_range
+        start = offset - offset % self._sparse_chunk_size
+        end = min(start + self._sparse_chunk_size, self._manifest.files[file_index].size)
+        sparse_range = ChunkRange(file_index, start, end - start)
+        digest, checksum = hash_and_sum_chunk(kernels, content, offset - start)
+        (parts := self._raw_checksums.setdefault(sparse_range, [])).append((length, checksum))
+        lengths, checksums = zip(*parts.copy(), strict=True)
+        if sum(lengths) == sparse_range.length:
+            self._snapshot.linear_checksums[sparse_range] = sum(checksums, LinearChecksum())
+        return ChunkRow(digest, xxh3_128_digest(content), digest)
 
     def _compress_chunk(self, chunk: Chunk, checksum: bytes) -> None:
         content = self._snapshot.data.get_range(chunk.byte_range)
