@@ -1,10 +1,12 @@
 """The compiled kernels give the same bytes as the libraries and the numpy code."""
 
+import functools
 import logging
 import platform
 from itertools import pairwise
 from types import SimpleNamespace
 
+import llvmlite.binding as llvm
 import numpy
 import pytest
 import zstandard
@@ -23,8 +25,13 @@ from weightcast.codec.delta_decoder import (
 )
 from weightcast.codec.delta_encoder import encode_changes, encode_delta
 from weightcast.errors import ChecksumMismatchError
-from weightcast.format.digest import hash_chunk
-from weightcast.format.linear_checksum import KERNEL_KEYS, LinearChecksum, compute_linear_checksum
+from weightcast.format.digest import compute_root, hash_chunk
+from weightcast.format.linear_checksum import (
+    KERNEL_KEYS,
+    LinearChecksum,
+    compute_linear_checksum,
+    hash_and_sum_chunk,
+)
 from weightcast.format.manifest import MAX_CHUNK_SIZE, MIN_CHUNK_SIZE
 from weightcast.kernels import compiler, loader
 from weightcast.kernels.interface import (
@@ -33,14 +40,20 @@ from weightcast.kernels.interface import (
     STEP_SIZE,
     Changes,
     ChunkPatch,
+    Kernels,
 )
 
 BASELINE_CPU_NAME = "x86-64" if platform.machine() == "x86_64" else "generic"
+TARGETS = [(None, 16), (None, 8), (BASELINE_CPU_NAME, 8)]
+if llvm.get_host_cpu_features().get("avx512f"):  # Otherwise the second target is that one.
+    TARGETS.append((BASELINE_CPU_NAME, 8, "+avx2"))
+
+compile_kernels_once = functools.cache(compiler.compile_kernels)
 
 
-@pytest.fixture(scope="module", params=[(None, 16), (None, 8), (BASELINE_CPU_NAME, 8)], ids=str)
+@pytest.fixture(scope="module", params=TARGETS, ids=str)
 def compiled_kernels(request):
-    return compiler.compile_kernels(*request.param)
+    return compile_kernels_once(*request.param)
 
 
 @pytest.fixture
@@ -74,6 +87,36 @@ def test_chunk_digest_does_not_depend_on_the_kernels(kernels, monkeypatch, lengt
     actual_digest = hash_chunk(content)
     monkeypatch.setattr(loader, "_kernels", None)
     assert actual_digest == hash_chunk(content)
+
+
+def test_merkle_root_does_not_depend_on_the_kernels(kernels, monkeypatch):
+    nodes, counts = [blake3(b"%d" % i).digest() for i in range(512)], [*range(66), 128, 256, 512]
+    node_lists = [*(nodes[:count] for count in counts), [nodes[0], b""]]
+    actual_roots = list(map(compute_root, node_lists))
+    monkeypatch.setattr(loader, "_kernels", None)
+    assert actual_roots == list(map(compute_root, node_lists))
+
+
+@pytest.mark.parametrize("offset", [0, LEAF_SIZE, MAX_CHUNK_SIZE - 3 * LEAF_SIZE])
+def test_one_pass_gives_the_digest_and_the_linear_checksum(kernels, offset):
+    content = memoryview(numpy.random.default_rng(offset).bytes(3 * LEAF_SIZE + 1))[1:]
+    expected = hash_chunk(content), compute_linear_checksum(content, offset)
+    assert hash_and_sum_chunk(kernels, content, offset) == expected
+    for invalid_offset in (-LEAF_SIZE, offset + 2, MAX_CHUNK_SIZE - 2 * LEAF_SIZE):
+        with pytest.raises(ValueError, match=r"offset|keys"):
+            hash_and_sum_chunk(kernels, content, invalid_offset)
+
+
+@pytest.mark.parametrize("gap", [1, 2, 255, 256, STEP_SIZE // 2 - 1, 65535, 65536])
+@pytest.mark.parametrize("count", [2, 31, 32, 33, 64, 65, 127, 128, 129])
+def test_changes_at_the_bounds_of_vectors_and_planes(kernels, gap, count):
+    base_words = generate_bf16_words(MIN_CHUNK_SIZE if gap < 1000 else 2 * MIN_CHUNK_SIZE)
+    (words := base_words.copy())[: count * gap : gap] += 0x7F80
+    content, base = view_bytes(words), view_bytes(base_words)
+    scan = scan_chunk(kernels, [content], base, hashes_leaves=False)
+    assert encode_changes(scan.changes, 0, len(base)) == encode_delta(content, base)
+    assert scan.hashes.checksum == xxh3_128_digest(content)
+    assert is_proved(kernels, scan.changes, scan, base)
 
 
 @pytest.mark.parametrize("length", [MIN_CHUNK_SIZE, 3 * LEAF_SIZE, MAX_CHUNK_SIZE])
@@ -164,7 +207,10 @@ def test_scan_refuses_a_dense_chunk_and_restores_the_base(kernels, changed_words
 
 
 @pytest.mark.parametrize("returns_digest", [False, True])
-@pytest.mark.parametrize("gaps", [[LEAF_SIZE // 2], [5, (1 << 24) - 1, 0]])
+@pytest.mark.parametrize(
+    "gaps",
+    [[LEAF_SIZE // 2], [5, (1 << 24) - 1, 0], [1 << 23] * 256, [1] * 127 + [LEAF_SIZE // 2 - 127]],
+)
 def test_change_outside_the_chunk_is_refused(kernels, gaps, returns_digest):
     planes = [memoryview(bytes(gap >> shift & 255 for gap in gaps)) for shift in (0, 8, 16)]
     payload = encode_changes(Changes(planes, planes[:2]), 0, LEAF_SIZE)
@@ -232,7 +278,7 @@ def test_buffers_of_unequal_lengths_are_refused(kernels):
         kernels.patch_chunks([ChunkPatch(leaf, [(Changes([leaf[:1]], [leaf[:2]] * 2), 1)], leaf)])
 
 
-@pytest.mark.parametrize("fault", ["no executable memory", "wrong digest"])
+@pytest.mark.parametrize("fault", ["no executable memory", "wrong digest", "wrong root"])
 def test_unusable_kernels_are_not_loaded(compiled_kernels, monkeypatch, caplog, fault):
     def compile_kernels():
         if fault == "no executable memory":
@@ -240,7 +286,10 @@ def test_unusable_kernels_are_not_loaded(compiled_kernels, monkeypatch, caplog, 
         return compiled_kernels
 
     monkeypatch.setattr(loader, "_kernels", None)
-    monkeypatch.setattr(loader, "blake3", lambda _: blake3())
+    if fault == "wrong root":
+        monkeypatch.setattr(Kernels, "compute_root", lambda *_: bytes(32))
+    else:
+        monkeypatch.setattr(loader, "blake3", lambda _: blake3())
     monkeypatch.setattr(compiler, "compile_kernels", compile_kernels)
     with caplog.at_level(logging.WARNING):
         loader.load_kernels()

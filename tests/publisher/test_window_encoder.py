@@ -17,6 +17,7 @@ from weightcast.format.linear_checksum import compute_linear_checksum
 from weightcast.format.manifest import ChunkRange, Extent
 from weightcast.kernels.interface import Kernels
 from weightcast.kernels.loader import get_kernels
+from weightcast.publisher import window_encoder
 from weightcast.publisher.file_pool import FilePool
 from weightcast.publisher.snapshot import Snapshot
 from weightcast.publisher.window_encoder import WindowEncoder
@@ -144,6 +145,32 @@ def test_dense_chunk_is_not_scanned(monkeypatch, is_sparse):
     monkeypatch.setattr(Kernels, "scan_chunk", record_scan)
     assert list_encodings(run_job("in place", fields={"is_sparse": is_sparse})) == SPARSE_ENCODINGS
     assert scanned_contents == ([CONTENT[:MIB]] if get_kernels() else [])
+
+
+@pytest.mark.parametrize("each_implementation", ["kernels"], indirect=True)
+@pytest.mark.parametrize("base_chunk_size", [MIB // 4, 4 * MIB])
+@pytest.mark.parametrize("is_base_damaged", [False, True])
+def test_delta_from_raw_chunks_is_proved_without_hashing_them_again(
+    monkeypatch, base_chunk_size, is_base_damaged
+):
+    def encode_words(words, chunk_size, base):
+        snapshot = create_snapshot(words.tobytes(), pool, chunk_size, is_sparse=bool(base))
+        snapshot.allocate_files(base)
+        encoder = WindowEncoder(snapshot, snapshot.data.manifest, base)
+        chunks = encoder.compare_window(window, may_be_dense=False, hashes_leaves=False)
+        return snapshot, encoder.encode_window(chunks, compress=False)
+
+    base_words, pool, window = generate_bf16_words(3 * MIB), FilePool(), ChunkRange(0, 0, 6 * MIB)
+    base = encode_words(base_words, base_chunk_size, None)[0].convert_to_base("")
+    assert base.linear_checksums == {
+        item: compute_linear_checksum(base.data.get_range(item))
+        for item in window.split_range(4 * MIB)
+    }
+    base.data.files[0].view[100] ^= is_base_damaged
+    monkeypatch.delattr(window_encoder, "hash_and_sum_chunk")
+    results = encode_words(perturb_words(base_words, 0.01), 4 * MIB, base)[1]
+    first_encoding = Encoding.RAW if is_base_damaged else Encoding.DELTA
+    assert list_encodings(results) == [first_encoding, Encoding.DELTA]
 
 
 @pytest.mark.parametrize("fault", [None, "lost change", "stale base", "corrupt copy"])

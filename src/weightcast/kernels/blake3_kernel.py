@@ -118,23 +118,49 @@ def _merge_nodes(
 
 def _load_message(builder: Builder, first_block: Value) -> list[Value]:
     """Return 16 vectors, each with one word of the same block of consecutive nodes."""
-    lane_count, vector_type = builder.lane_count, ir.VectorType(INT32, builder.lane_count)
-    half_count = lane_count // 2
-    interleaved = [lane + side for lane in range(lane_count) for side in (0, lane_count)]
+    lane_count, part_type = builder.lane_count, ir.VectorType(INT32, builder.lane_count // 2)
     message = []
-    for offset in range(0, _BLOCK_SIZE, 4 * lane_count):
-        vectors = [
-            builder.load_value(first_block + (lane * _NODE_SIZE + offset), vector_type)
+    for offset in range(0, _BLOCK_SIZE, 2 * lane_count):
+        # Each vector gets its halves from two nodes, which saves a level of shuffles.
+        parts = [
+            builder.load_value(first_block + (lane * _NODE_SIZE + offset), part_type)
             for lane in range(lane_count)
         ]
-        for _ in range(half_count.bit_length()):  # These perfect shuffles transpose the square.
-            vectors = [
-                first.shuffle_lanes(second, indexes)
-                for first, second in zip(vectors[:half_count], vectors[half_count:], strict=True)
-                for indexes in (interleaved[:lane_count], interleaved[lane_count:])
-            ]
-        message += vectors
+        vectors = [
+            low.shuffle_lanes(high, range(lane_count)).hide_definition()
+            for low, high in zip(parts[: lane_count // 2], parts[lane_count // 2 :], strict=True)
+        ]
+        message += _transpose_halves(vectors)
     return message
+
+
+def _transpose_halves(vectors: list[Value]) -> list[Value]:
+    """Transpose the square of the vectors' first halves, and that of their second halves."""
+    lane_count = 2 * len(vectors)
+    for distance in (1 << level for level in range(len(vectors).bit_length() - 1)):
+        pairs = [(i, i + distance) for i in range(len(vectors)) if not i & distance]
+        for first, second in pairs:
+            vectors[first], vectors[second] = (
+                vectors[first]
+                .shuffle_lanes(vectors[second], _list_lanes(lane_count, distance, side))
+                .hide_definition()
+                for side in (0, 1)
+            )
+    vectors[1::4], vectors[2::4] = vectors[2::4], vectors[1::4]
+    return vectors
+
+
+def _list_lanes(lane_count: int, distance: int, side: int) -> list[int]:
+    """The first two levels are x86's unpacking of 32 and of 64 bits, within each 128 bits."""
+    if distance > 2:
+        return [
+            (lane & ~distance | side * distance) + lane_count * bool(lane & distance)
+            for lane in range(lane_count)
+        ]
+    lanes = (
+        [0, lane_count, 1, lane_count + 1] if distance == 1 else [0, 1, lane_count, lane_count + 1]
+    )
+    return [start + 2 * side + lane for start in range(0, lane_count, 4) for lane in lanes]
 
 
 def _compress_block(
@@ -165,16 +191,20 @@ def _compress_block(
 
 def _prefetch_after(value: Value, addresses: Sequence[Value]) -> None:
     """Without the empty assembly that reads `value`, LLVM moves prefetches to the loop's end."""
-    builder = value.builder
-    builder.store_value(buffer := builder.allocate_stack_buffer(CACHE_LINE_SIZE), value)
-    signature = ir.FunctionType(ir.VoidType(), [buffer.type])
-    builder.llvm.asm(signature, "", "r,~{memory}", [buffer.llvm], side_effect=True)
+    builder, operand, constraint = value.builder, value, "v"  # A vector register of x86.
+    if not builder.target.has_vector_registers:
+        operand, constraint = builder.allocate_stack_buffer(CACHE_LINE_SIZE), "r"
+        builder.store_value(operand, value)
+    signature = ir.FunctionType(ir.VoidType(), [operand.type])
+    builder.llvm.asm(signature, "", f"{constraint},~{{memory}}", [operand.llvm], side_effect=True)
     for address in addresses:
         builder.prefetch_range(address, CACHE_LINE_SIZE)
 
 
 def _rotate_right(words: Value, bit_count: int) -> Value:
-    return words >> bit_count | words << 32 - bit_count
+    """LLVM would move a rotation by whole bytes, which is a shuffle, to both operands of a XOR."""
+    result = words >> bit_count | words << 32 - bit_count
+    return result if bit_count % 8 else result.hide_definition()
 
 
 def _select_flag(condition: Value, flag: int) -> Value:

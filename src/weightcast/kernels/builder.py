@@ -19,6 +19,7 @@ Operator = Callable[["Value", "Value | int"], "Value"]
 
 class Target(NamedTuple):
     lane_count: int  # So many 32-bit integers fill a vector register.
+    has_vector_registers: bool  # Of x86, and of that width. Assembly statements can name them.
     can_compress_bytes: bool  # With `vpcompressb` of AVX-512 VBMI2.
 
 
@@ -83,6 +84,14 @@ class Value:
         )
         return Value(self.builder, llvm.call(compress, operands))
 
+    def hide_definition(self) -> "Value":
+        """With AVX2, keep LLVM from merging the vector's instruction with those that use it."""
+        if not self.builder.target.has_vector_registers or self.builder.lane_count != 8:
+            return self
+        signature = ir.FunctionType(self.type, [self.type])
+        result = self.builder.llvm.asm(signature, "", "=x,0", [self.llvm], side_effect=False)
+        return Value(self.builder, result)
+
     def broadcast_to(self, vector_type: Any) -> "Value":
         element = self.resize_to(vector_type.element).llvm
         llvm_vector = self.builder.llvm.insert_element(vector_type(None), element, INT32(0))
@@ -93,7 +102,17 @@ class Value:
         total, count = self, self.type.count
         for shift in range(count.bit_length() - 1):
             total += total.shuffle_lanes(total, [lane ^ 1 << shift for lane in range(count)])
-        return Value(self.builder, self.builder.llvm.extract_element(total.llvm, INT32(0)))
+        return total.get_lane(0)
+
+    def accumulate_lanes(self) -> "Value":
+        """Add to each lane all lanes before it."""
+        total, count, zeros = self, self.type.count, self.builder.convert_value(0, self.type)
+        for distance in (1 << shift for shift in range(count.bit_length() - 1)):
+            total += zeros.shuffle_lanes(total, range(count - distance, 2 * count - distance))
+        return total
+
+    def get_lane(self, index: int) -> "Value":
+        return Value(self.builder, self.builder.llvm.extract_element(self.llvm, INT32(index)))
 
     def count_set_bits(self) -> "Value":
         return Value(self.builder, self.builder.llvm.ctpop(self.llvm))
@@ -151,6 +170,13 @@ class Builder:
         for offset in range(0, length, CACHE_LINE_SIZE):
             pointer = self._create_pointer(address + offset, INT8)
             self.llvm.call(prefetch, [pointer, INT32(0), INT32(2), INT32(1)])
+
+    def prefetch_share(
+        self, addresses: Iterable[Value], position: Value, stride: int, divisor: int
+    ) -> None:
+        """In a loop that advances by `stride`, prefetch each range at 1/`divisor` of its speed."""
+        for address in addresses:
+            self.prefetch_range(address + position // divisor, stride // divisor)
 
     def allocate_stack_buffer(self, length: int) -> Value:
         with self.llvm.goto_entry_block():

@@ -34,7 +34,9 @@ _DEFINITIONS = (
 _SHORT_DEFINITIONS = (compute_root,)  # They keep the GIL: handing it over would take longer.
 
 
-def compile_kernels(cpu_name: str | None = None, lane_count: int | None = None) -> Kernels:
+def compile_kernels(
+    cpu_name: str | None = None, lane_count: int | None = None, features: str = ""
+) -> Kernels:
     """The arguments select the code for a CPU with fewer instructions, or another vector width.
 
     Raises OSError if the process may not create executable memory.
@@ -42,19 +44,23 @@ def compile_kernels(cpu_name: str | None = None, lane_count: int | None = None) 
     llvm.initialize_native_target()
     llvm.initialize_native_asmprinter()
     llvm.check_jit_execution()
-    features = "" if cpu_name else llvm.get_host_cpu_features().flatten()
+    features = features if cpu_name else llvm.get_host_cpu_features().flatten()
     machine = llvm.Target.from_triple(llvm.get_process_triple()).create_target_machine(
         cpu_name or llvm.get_host_cpu_name(), features, jit=True
     )
     source = ir.Module()
     source.triple, source.data_layout = machine.triple, str(machine.target_data)
+    lane_count = lane_count or (16 if "+avx512f" in features else 8)
     target = Target(
-        lane_count or (16 if "+avx512f" in features else 8),
-        can_compress_bytes="+avx512vbmi2" in features and lane_count != 8,
+        lane_count,
+        has_vector_registers=("+avx512f" if lane_count == 16 else "+avx2") in features,
+        can_compress_bytes="+avx512vbmi2" in features and lane_count == 16,
     )
     functions = [define_function(source, definition, target) for definition in _DEFINITIONS]
     module = llvm.parse_assembly(str(source))
-    passes = llvm.create_pass_builder(machine, llvm.create_pipeline_tuning_options(speed_level=1))
+    options = llvm.create_pipeline_tuning_options(speed_level=1)
+    options.loop_vectorization = False  # Its gathers take three times as long as scalar loads.
+    passes = llvm.create_pass_builder(machine, options)
     passes.getModulePassManager().run(module, passes)
     engine = llvm.create_mcjit_compiler(module, machine)
     engine.finalize_object()

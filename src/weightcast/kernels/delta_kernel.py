@@ -4,11 +4,21 @@ interface.py describes the arguments.
 """
 
 from collections.abc import Callable
+from typing import Any
 
 from llvmlite import ir
 
 from weightcast.kernels.blake3_kernel import CHAINING_VALUES_SIZE, hash_step
-from weightcast.kernels.builder import INT8, INT16, INT64, Builder, Value, Variable
+from weightcast.kernels.builder import (
+    CACHE_LINE_SIZE,
+    INT8,
+    INT16,
+    INT32,
+    INT64,
+    Builder,
+    Value,
+    Variable,
+)
 from weightcast.kernels.interface import (
     CHECKSUM_SIZE,
     DIFFERENCE_BIAS,
@@ -17,7 +27,7 @@ from weightcast.kernels.interface import (
     PLANE_COUNT,
     STEP_SIZE,
 )
-from weightcast.kernels.linear_kernel import LinearSum, sum_step
+from weightcast.kernels.linear_kernel import SUMMED_BATCH_LENGTH, LinearSum, sum_step
 from weightcast.kernels.xxh3_kernel import Checksum
 
 _MASK_WORD_COUNT = 64
@@ -58,10 +68,10 @@ def scan_chunk(
     change_count, last_index, gap_bits = (Variable(builder, 0) for _ in range(3))
     with builder.loop_range(length, STEP_SIZE) as offset:
         step, base_step = part_reader.read_step(), base + offset
-        # Prefetches stall where they are dense, so BLAKE3 issues them if it runs.
+        # Dense prefetches stall, so BLAKE3 issues them if it runs, or else each other loop a part.
         next_steps = [part_reader.address.value, base_step + STEP_SIZE]
         early_steps = [(digests > 0).select_value(step, item) for item in next_steps]
-        step_count = _list_changed_words(builder, step, base_step, word_offsets, early_steps[1])
+        step_count = _list_changed_words(builder, step, base_step, word_offsets, early_steps)
         max_count = (offset + STEP_SIZE) // (2 * MIN_WORDS_PER_CHANGE) + max_excess_count
         with builder.run_if(change_count.value + step_count > max_count):
             reader = _ChangeReader(planes)
@@ -88,7 +98,7 @@ def scan_chunk(
             last_index.value = (offset + last_offset) // 2
             gap_bits.value |= first_gap
             change_count.value += step_count
-        hashes.add_step(step, offset, early_steps[0], next_steps)
+        hashes.add_step(step, offset, early_steps, next_steps)
     hashes.store_checksum()
     builder.store_value(results + _HASHES_SIZE, change_count.value)
     builder.store_value(results + _HASHES_SIZE + 8, gap_bits.value)
@@ -126,8 +136,26 @@ def _sum_chunk_changes(
     linear_keys: Value,
 ) -> int:
     """Return 0 if a change is outside the chunk."""
-    reader, total = _ChangeReader(_load_planes(plane_table), gap_mask), LinearSum(linear_keys)
-    with builder.loop_range(change_count) as position:
+    planes, total = _load_planes(plane_table), LinearSum(linear_keys)
+    vector_type, last_offset = ir.VectorType(INT32, builder.lane_count), Variable(builder, 0)
+    batched_count = change_count - change_count % SUMMED_BATCH_LENGTH
+    with builder.loop_range(batched_count, SUMMED_BATCH_LENGTH) as start:
+        with builder.loop_range(SUMMED_BATCH_LENGTH, builder.lane_count) as index:
+            gaps, differences, borrow = (
+                _load_from_planes(items, start + index, vector_type)
+                for items in (planes[:GAP_PLANE_COUNT], planes[GAP_PLANE_COUNT:], [borrows])
+            )
+            distances = (gaps & gap_mask.broadcast_to(vector_type)).accumulate_lanes() * 2
+            offsets = distances + last_offset.value.broadcast_to(vector_type)
+            last_offset.value += distances.get_lane(builder.lane_count - 1).resize_to(INT64)
+            with builder.run_if(last_offset.value > length - 1):
+                builder.return_value(0)
+            exact_differences = (differences - DIFFERENCE_BIAS & 0xFFFF) - (borrow << 16)
+            total.stage_changes(index, offsets, exact_differences)
+        total.add_staged_changes()
+    reader = _ChangeReader(planes, gap_mask, batched_count, last_offset.value)
+    with builder.loop_while(lambda: reader.position.value < change_count):
+        position = reader.position.value
         with builder.run_if((offset := reader.read_offset()) > length - 1):
             builder.return_value(0)
         borrow = builder.load_value(borrows + position, INT8).resize_to(INT64)
@@ -150,7 +178,9 @@ def _hash_and_sum_chunk(
     with builder.loop_range(length, STEP_SIZE) as offset:
         step, next_step = content + offset, content + offset + STEP_SIZE
         builder.call_function(hash_step, step, offset, rows, digests, next_step, next_step)
-        builder.call_function(sum_step, linear_keys, linear_sum, step, linear_offset + offset, step)
+        builder.call_function(
+            sum_step, linear_keys, linear_sum, step, linear_offset + offset, step, step
+        )
 
 
 def _patch_chunk(
@@ -183,7 +213,7 @@ def _patch_chunk(
         with builder.loop_range(patch_count) as index:
             row = patch_table + index * (8 * PLANE_COUNT + 40)
             applied_count.value += _patch_step(builder, row, output, offset + STEP_SIZE)
-        hashes.add_step(step, offset, step, [step + STEP_SIZE, base_step + STEP_SIZE])
+        hashes.add_step(step, offset, [step, step], [step + STEP_SIZE, base_step + STEP_SIZE])
     hashes.store_checksum()
     return applied_count.value
 
@@ -222,14 +252,15 @@ class _Hashes:
         self._rows = self._builder.allocate_stack_buffer(CHAINING_VALUES_SIZE)
 
     def add_step(
-        self, step: Value, offset: Value, early_step: Value, next_steps: list[Value]
+        self, step: Value, offset: Value, early_steps: list[Value], next_steps: list[Value]
     ) -> None:
-        """The linear sum prefetches `early_step`, and BLAKE3 `next_steps`."""
+        """The checksums prefetch `early_steps` after their first quarter, and BLAKE3 the others."""
         builder, keys, digests = self._builder, self._linear_keys, self._digests
         with builder.run_if(keys > 0):
             output = self._results + CHECKSUM_SIZE
-            builder.call_function(sum_step, keys, output, step, offset, early_step)
-        self._checksum.add_step(step, offset)
+            halves = (item + STEP_SIZE // 4 for item in early_steps)
+            builder.call_function(sum_step, keys, output, step, offset, *halves)
+        self._checksum.add_step(step, offset, [item + 3 * STEP_SIZE // 4 for item in early_steps])
         with builder.run_if(digests > 0):
             builder.call_function(hash_step, step, offset, self._rows, digests, *next_steps)
 
@@ -294,12 +325,13 @@ class _PartReader:
 
 
 def _list_changed_words(
-    builder: Builder, step: Value, base_step: Value, output: Value, next_step: Value
+    builder: Builder, step: Value, base_step: Value, output: Value, next_steps: list[Value]
 ) -> Value:
     """Store the 16-bit offset of each word that differs, and return their number."""
     count = Variable(builder, 0)
     with builder.loop_range(STEP_SIZE, 2 * _MASK_WORD_COUNT) as offset:
-        builder.prefetch_range(next_step + offset, 2 * _MASK_WORD_COUNT)
+        next_step = (offset & 2 * _MASK_WORD_COUNT > 0).select_value(*next_steps)
+        builder.prefetch_range(next_step + offset // 4, CACHE_LINE_SIZE)
         words = builder.load_value(step + offset, _WORDS_TYPE)
         are_changed = words.is_unequal(builder.load_value(base_step + offset, _WORDS_TYPE))
         mask, address = are_changed.view_as(INT64), output + count.value * 2
@@ -381,9 +413,14 @@ def _store_in_planes(planes: list[Value], value: Value) -> None:
         value.builder.store_value(plane, (value >> 8 * index).resize_to(INT8))
 
 
-def _load_from_planes(planes: list[Value], position: Value) -> Value:
-    builder = position.builder
-    value = builder.convert_value(0)
+def _load_from_planes(planes: list[Value], position: Value, value_type: Any = INT64) -> Value:
+    """Return one integer, or a vector of consecutive ones."""
+    builder, bytes_type, integer_type = position.builder, INT8, value_type
+    if isinstance(value_type, ir.VectorType):
+        bytes_type, integer_type = ir.VectorType(INT8, value_type.count), value_type.element
+    value = builder.convert_value(0, value_type)
     for index, plane in enumerate(planes):
-        value |= builder.load_value(plane + position, INT8).resize_to(INT64) << 8 * index
+        value |= (
+            builder.load_value(plane + position, bytes_type).resize_to(integer_type) << 8 * index
+        )
     return value

@@ -204,7 +204,7 @@ class Kernels:
             return None
         *_, change_count, gap_bits = _RESULTS.unpack(buffers.results)
         planes, is_in_scratch = planes[:, :change_count], change_count > _MAX_COPIED_SHARE * length
-        *views, borrows = map(memoryview, planes if is_in_scratch else planes.copy())
+        *views, borrows = (plane.data for plane in (planes if is_in_scratch else planes.copy()))
         gap_plane_count = max(1, (gap_bits.bit_length() + 7) // 8)
         changes = Changes(views[:gap_plane_count], views[GAP_PLANE_COUNT:])
         return ChunkScan(changes, borrows, buffers.read_hashes(), is_in_scratch)

@@ -39,8 +39,12 @@ class Checksum:
         self._state = builder.allocate_stack_buffer(_STRIPE_SIZE)
         builder.store_value(self._state, builder.convert_value(_INITIAL_ACCUMULATORS, _STRIPE_TYPE))
 
-    def add_step(self, step: Value, offset: Value) -> None:
-        self._builder.call_function(_accumulate_step, self._state, step, self._length - offset)
+    def add_step(self, step: Value, offset: Value, next_ranges: list[Value]) -> None:
+        """Meanwhile a quarter of a step at each of two `next_ranges` arrives from memory."""
+        remaining_length = self._length - offset
+        self._builder.call_function(
+            _accumulate_step, self._state, step, remaining_length, *next_ranges
+        )
 
     def store_result(self, address: Value) -> None:
         """Store the 128-bit integer in little-endian order."""
@@ -61,12 +65,20 @@ class Checksum:
         return result ^ result >> 32
 
 
-def _accumulate_step(builder: Builder, state: Value, step: Value, remaining_length: Value) -> None:
+def _accumulate_step(
+    builder: Builder,
+    state: Value,
+    step: Value,
+    remaining_length: Value,
+    first_range: Value,
+    second_range: Value,
+) -> None:
     def create_key(offset: int) -> Value:
         return builder.convert_value(_read_key(offset), _STRIPE_TYPE)
 
     accumulators = Variable(builder, builder.load_value(state, _STRIPE_TYPE))
     with builder.loop_range(STEP_SIZE, _BLOCK_SIZE) as offset:
+        builder.prefetch_share((first_range, second_range), offset, _BLOCK_SIZE, 4)
         is_last = (offset + _BLOCK_SIZE).is_equal(remaining_length)
         keys = [create_key(8 * index) for index in range(_BLOCK_SIZE // _STRIPE_SIZE)]
         keys[-1] = is_last.select_value(create_key(_LAST_STRIPE_KEY_OFFSET), keys[-1])
