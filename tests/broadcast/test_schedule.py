@@ -12,6 +12,7 @@ from weightcast.broadcast.state.schedule import (
     LATE_SECONDS,
     ORIGIN_TIMEOUT_MULTIPLE,
     PACED_LATE_SECONDS,
+    PACED_TICK_SECONDS,
     RESUBSCRIBE_SECONDS,
     TICK_SECONDS,
     Schedule,
@@ -307,13 +308,9 @@ def test_origin_without_an_offer_loses_every_chunk_although_the_relays_are_late_
     assert receiver.pending["relay"] == assignments["relay"]
 
 
-@pytest.mark.parametrize("is_cpu_bound", [False, True])
 @pytest.mark.parametrize(("ticks_per_chunk", "is_replaced"), [(3, False), (8, True)])
-def test_higher_rank_replaces_a_parent_below_half_the_typical_rate(
-    ticks_per_chunk, is_replaced, is_cpu_bound
-):
+def test_higher_rank_replaces_a_parent_below_half_the_typical_rate(ticks_per_chunk, is_replaced):
     receiver = Receiver(publisher=EVEN, peer=ODD)
-    receiver.schedule.is_cpu_bound = is_cpu_bound
     receiver.offer("publisher", ALL, SourceRank.PUBLISHER)
     receiver.offer("peer", ALL, SourceRank.FALLBACK)
     requested = 0
@@ -327,14 +324,40 @@ def test_higher_rank_replaces_a_parent_below_half_the_typical_rate(
     assert (receiver.received, bool(requested)) == (ALL, is_replaced)
 
 
-def test_cpu_bound_download_waits_longer_for_a_late_parent():
-    receiver = Receiver(fast=EVEN, slow=ODD)
-    receiver.schedule.is_cpu_bound = True
-    receiver.offer("fast")
-    receiver.run_tick(fast=EVEN)
-    assert not receiver.run_ticks(round(PACED_LATE_SECONDS / TICK_SECONDS) - 3)
-    receiver.run_ticks(5)
-    assert receiver.pending["fast"] == LAST
+def receive_at_rate(chunks_per_tick, first_tick_index=0):
+    """Return a receiver that has half of the chunks. Its parents have taken turns."""
+    receiver = Receiver(even=EVEN, odd=ODD)
+    receiver.run_ticks(first_tick_index)
+    for index in range(0, CHUNK_COUNT // 2, chunks_per_tick):
+        mask = ((1 << chunks_per_tick) - 1) << index
+        arrivals = {"even": mask & EVEN, "odd": mask & ODD}
+        receiver.run_tick(**{key: chunks for key, chunks in arrivals.items() if chunks})
+    return receiver
+
+
+@pytest.mark.parametrize(
+    ("chunks_per_tick", "first_tick_index", "late_seconds"),
+    [(8, 0, LATE_SECONDS), (8, 20, LATE_SECONDS), (1, 0, CHUNK_COUNT / 8 * TICK_SECONDS)],
+)
+def test_stall_timeout_follows_the_rate_since_the_first_chunk(
+    chunks_per_tick, first_tick_index, late_seconds
+):
+    receiver = receive_at_rate(chunks_per_tick, first_tick_index)
+    for key, mask in (("even", EVEN), ("odd", ODD)):
+        receiver.offer(key, mask)
+    tick_seconds = max(TICK_SECONDS, late_seconds / 4)
+    assert receiver.schedule.get_tick_seconds(is_paced=False) == pytest.approx(tick_seconds)
+    assert not receiver.run_ticks(math.ceil(late_seconds / TICK_SECONDS) - 2)
+    assert receiver.run_ticks(3) == [dict.fromkeys(["even", "odd"], change(is_query=True))]
+
+
+def test_slow_download_waits_no_longer_than_a_paced_one():
+    receiver = Receiver(even=EVEN, odd=ODD)
+    receiver.run_tick(even=1)
+    receiver.run_ticks(40)
+    receiver.run_tick(odd=2)
+    tick_seconds = map(receiver.schedule.get_tick_seconds, (False, True))
+    assert list(tick_seconds) == [PACED_TICK_SECONDS] * 2
 
 
 def test_slow_origin_replaces_a_relay_that_has_evicted_the_version_at_once():

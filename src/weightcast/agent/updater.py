@@ -224,9 +224,7 @@ class Updater:
     def _start_download(self, data: VersionData) -> Download:
         newest_version = max(self._host.get_versions(), default=0)
         is_new_host = not newest_version and self._staged.get_manifest(data.update_id) is None
-        lag = ReceiverLag(
-            get_version(self._head) - newest_version, is_new_host, bool(newest_version)
-        )
+        lag = ReceiverLag(get_version(self._head) - newest_version, is_new_host)
         download = self._relay.start_download(data, self._select_base(data.manifest), lag)
         download.on_end = partial(self._handle_download_end, data, download)
         return download

@@ -11,7 +11,6 @@ MAX_CACHED_LAG = 12  # Relays cache about this many updates of 1%.
 class ReceiverLag(NamedTuple):
     version_count: int = 0  # From its newest version to the head.
     is_new_host: bool = False  # It has no version, and started after the upload.
-    has_version: bool = True
 
 
 NO_LAG = ReceiverLag()

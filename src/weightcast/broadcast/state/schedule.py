@@ -21,7 +21,7 @@ SourceT = TypeVar("SourceT", bound=Hashable)
 
 TICK_SECONDS = 0.04
 PACED_TICK_SECONDS = 0.25  # On a saturated core, each wake-up costs as much as a chunk.
-LATE_SECONDS = 0.1
+LATE_SECONDS = 0.1  # Or the time of DEPTH_CHUNK_COUNT chunks, if that is longer.
 PACED_LATE_SECONDS = 1.0  # A paced host's parents are usually paced too, and pause at other times.
 RELAY_OFFER_SECONDS = 1.0  # For which a new host waits for its relays, which may be new too.
 RESUBSCRIBE_SECONDS = 2.0  # After this long without a byte, every subscription is repeated.
@@ -122,7 +122,6 @@ class Schedule(Generic[SourceT]):
         self.dialing_mask = 0  # The chunks of parents whose links are about to open.
         # Relays may have had the version for long, and then replace the origins as parents too.
         self.prefers_relays = False
-        self.is_cpu_bound = False  # Uses PACED_LATE_SECONDS, but still replaces a slow parent.
         self._generator = generator
         self._sources: dict[SourceT, _Source] = {}
         self._origins: dict[SourceT, _Source] = {}
@@ -132,7 +131,8 @@ class Schedule(Generic[SourceT]):
         self._overdue_seeding_mask = 0  # The seeders' assignments after EXCLUSIVE_SEEDING_SECONDS.
         self._slow_mask = 0  # The chunks whose parents have them, but send too slowly.
         self._start_seconds = now_seconds
-        self._depth_seconds = 0.0
+        self._depth_seconds, self._late_seconds = 0.0, LATE_SECONDS
+        self._first_arrival: tuple[float, int] | None = None  # Its time and its chunks.
         self._typical_seconds = TICK_SECONDS  # For which the typical parent has been sending.
         # The duration and the chunk count of the download until the seeders' assignments arrived.
         self._seeding_progress = TICK_SECONDS, 1
@@ -201,6 +201,11 @@ class Schedule(Generic[SourceT]):
         sources = self._sources.items()
         return {key: (source.subscribed & ~received).bit_count() for key, source in sources}
 
+    def get_tick_seconds(self, is_paced: bool) -> float:
+        """Return the time until the next `plan_subscriptions`."""
+        late_share = self._get_late_seconds(is_paced) / PACED_LATE_SECONDS
+        return max(TICK_SECONDS, late_share * PACED_TICK_SECONDS)
+
     def plan_subscriptions(
         self,
         now_seconds: float,
@@ -215,12 +220,9 @@ class Schedule(Generic[SourceT]):
         """
         elapsed_seconds, self._tick_seconds = now_seconds - self._tick_seconds, now_seconds
         if self._missing & received:
-            count = min(DEPTH_CHUNK_COUNT, MAX_DEPTH_SHARE * self._required_mask.bit_count())
-            chunk_seconds = (now_seconds - self._start_seconds) / received.bit_count()
-            self._depth_seconds = min(count * chunk_seconds, PACED_LATE_SECONDS)
+            self._update_timeouts(now_seconds, received)
         self._missing = self._required_mask & ~received
-        late_seconds = PACED_LATE_SECONDS if is_paced or self.is_cpu_bound else LATE_SECONDS
-        late_start_seconds = now_seconds - late_seconds
+        late_start_seconds = now_seconds - self._get_late_seconds(is_paced)
         origin_timeout_seconds = self._update_origin_timeout(now_seconds, active_keys)
         origin_start_seconds = min(late_start_seconds, now_seconds - origin_timeout_seconds)
         for key, source in self._sources.items():
@@ -282,6 +284,25 @@ class Schedule(Generic[SourceT]):
             if any(change):
                 changes[key] = change
         return changes
+
+    def _get_late_seconds(self, is_paced: bool) -> float:
+        return PACED_LATE_SECONDS if is_paced else self._late_seconds
+
+    def _update_timeouts(self, now_seconds: float, received: int) -> None:
+        """On a slow host or link, even a healthy parent pauses for longer than LATE_SECONDS.
+
+        Neither the wait for the first chunks nor a moved chunk shows the parents' rate. See
+        journal/full-fleet.md.
+        """
+        count = min(DEPTH_CHUNK_COUNT, MAX_DEPTH_SHARE * self._required_mask.bit_count())
+        chunk_seconds = (now_seconds - self._start_seconds) / received.bit_count()
+        self._depth_seconds = min(count * chunk_seconds, PACED_LATE_SECONDS)
+        if self._missing & received & ~self._ever_moved_mask:
+            self._first_arrival = self._first_arrival or (now_seconds, received)
+            first_seconds, first_mask = self._first_arrival
+            later_count = (received & ~first_mask).bit_count()
+            seconds = count * (now_seconds - first_seconds) / max(later_count, 1)
+            self._late_seconds = min(max(seconds, LATE_SECONDS), PACED_LATE_SECONDS)
 
     def _get_accepted_chunks(self, source: _Source) -> int:
         """Return the assigned chunks that `source` is expected to send."""
