@@ -11,6 +11,7 @@ from weightcast.config import MIB
 from weightcast.transport.bulk import (
     interrupt_socket,
     receive_available,
+    receive_exactly,
     send_exactly,
     wait_for_bytes,
 )
@@ -54,3 +55,29 @@ def test_stalled_peers_delay_no_other_stream_and_an_interrupt_ends_their_calls(t
         for call in calls:
             with pytest.raises(OSError):
                 call.result(60)
+
+
+@pytest.mark.parametrize(("length", "is_corked"), [(100, False), (100_001, True)])
+def test_records_share_packets_and_the_last_one_is_not_delayed(
+    tmp_path, monkeypatch, length, is_corked
+):
+    def read_cork():
+        return bool(sender.getsockopt(socket.IPPROTO_TCP, socket.TCP_CORK))
+
+    def record_write(content):
+        cork_states.add(read_cork())
+        return write(content)
+
+    tls = create_certificates(tmp_path, [ADDRESS], "server", 1)
+    with ThreadPoolExecutor(1) as pool, socket.create_server((ADDRESS, 0)) as listener:
+        client = socket.create_connection(listener.getsockname(), timeout=60)
+        wrapped = pool.submit(tls.client_context.wrap_socket, client, server_hostname=ADDRESS)
+        sender = tls.server_context.wrap_socket(listener.accept()[0], server_side=True)
+        with sender, wrapped.result(60) as receiver:
+            cork_states, write = set(), sender.write
+            monkeypatch.setattr(sender, "write", record_write)
+            sending = pool.submit(send_exactly, sender, CONTENT[:length])
+            receive_exactly(receiver, buffer := memoryview(bytearray(length)))
+            sending.result(60)
+            assert buffer == CONTENT[:length]
+            assert (cork_states, read_cork()) == ({is_corked}, False)

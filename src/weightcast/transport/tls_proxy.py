@@ -12,9 +12,24 @@ import select
 import socket
 import ssl
 import sys
+from collections.abc import Iterator
 
 HANDSHAKE_TIMEOUT_SECONDS = 10.0
 BUFFER_SIZE = 1 << 20
+MAX_RECORD_LENGTH = 16 << 10
+
+
+@contextlib.contextmanager
+def coalesce_records(tls_socket: ssl.SSLSocket, length: int) -> Iterator[None]:
+    """Write `length` bytes inside it. With TCP_NODELAY, each record would be its own packet.
+
+    After an error, the caller must close the socket.
+    """
+    if needs_cork := length > MAX_RECORD_LENGTH:
+        tls_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, 1)
+    yield
+    if needs_cork:
+        tls_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, 0)
 
 
 def forward_bytes(tls_socket: ssl.SSLSocket, local_socket: socket.socket) -> None:
@@ -31,7 +46,8 @@ def forward_bytes(tls_socket: ssl.SSLSocket, local_socket: socket.socket) -> Non
             )
             if not (length := source.recv_into(buffer)):
                 return
-            target.sendall(buffer[:length])
+            with coalesce_records(tls_socket, 0 if is_incoming else length):
+                target.sendall(buffer[:length])
 
 
 def run_proxy(
