@@ -84,6 +84,37 @@ def test_mostly_changed_words_are_copied_without_a_comparison(publish_words, mon
     assert compared_windows == []
 
 
+def test_no_window_overtakes_one_that_waits_for_the_backlog(publish_words, monkeypatch):
+    def refuse_first_thread(buffer, length, timeout_seconds):
+        thread_ids.append(threading.get_ident())
+        if thread_ids.count(thread_ids[0]) < 10 and threading.get_ident() == thread_ids[0]:
+            time.sleep(0.01)  # Gives another thread the time to overtake.
+            return False
+        return reserve(buffer, length, timeout_seconds)
+
+    thread_ids, reserve = [], UploadBuffer.reserve
+    monkeypatch.setattr(UploadBuffer, "reserve", refuse_first_thread)
+    monkeypatch.setattr(pipeline, "get_core_count", lambda: 32)
+    publish_words(generate_bf16_words(7 * MIB, seed=5))
+    assert thread_ids[:10] == thread_ids[:1] * 10
+
+
+def test_each_compressed_chunk_is_offered_without_waiting_for_its_window(
+    publish_words, monkeypatch
+):
+    def record_chunks(buffer, indexes, results, reserved_length):
+        calls.append((len(indexes), reserved_length))
+        add_chunks(buffer, indexes, results, reserved_length)
+
+    calls, add_chunks = [], UploadBuffer.add_chunks
+    monkeypatch.setattr(UploadBuffer, "add_chunks", record_chunks)
+    monkeypatch.setattr(UploadBuffer, "is_limited_by_link", lambda _: True)
+    assert publish_words(generate_bf16_words(7 * MIB, seed=5)) < 0.8 * BASE_WORDS.nbytes
+    chunk_counts, reserved_lengths = zip(*calls, strict=True)
+    assert set(chunk_counts) == {1}
+    assert BASE_WORDS.nbytes < sum(reserved_lengths) < BASE_WORDS.nbytes + 1000  # With the header.
+
+
 def test_dense_update_keeps_its_deltas_and_its_compression(publisher, publish_words, monkeypatch):
     words = perturb_words(BASE_WORDS, 0.01)
     words[: 4 * MIB] = generate_bf16_words(4 * MIB, seed=5)

@@ -123,12 +123,15 @@ class Pipeline:
         def send_next_window(_: object) -> None:
             with self._senders:  # `compare_windows` ends the wait.
                 try:
-                    self._send_window(next(windows), upload, may_compress, has_failed)
+                    with order_lock:  # Out of order, some stripes get bursts and the others idle.
+                        length = self._reserve_window(window := next(windows), upload, has_failed)
+                    if length is not None:
+                        self._send_window(window, upload, may_compress, length)
                 except BaseException:
                     has_failed.set()  # After Ctrl-C, no other thread may wait for a stalled link.
                     raise
 
-        windows, has_failed = iter(self._windows), threading.Event()
+        windows, has_failed, order_lock = iter(self._windows), threading.Event(), threading.Lock()
         self._may_send.wait(self._request.remaining_seconds)
         self.run_on_threads(send_next_window, self._windows)
         self.wait_for_comparison()
@@ -175,19 +178,20 @@ class Pipeline:
                 self._may_send.set()
             self._compared_chunks[window].set_result(chunks)
 
-    def _send_window(
-        self,
-        window: ChunkRange,
-        upload: OriginUpload,
-        may_compress: bool,
-        has_failed: threading.Event,
-    ) -> None:
+    def _reserve_window(
+        self, window: ChunkRange, upload: OriginUpload, has_failed: threading.Event
+    ) -> int | None:
+        """Return the reserved length, or None if another thread has failed."""
         reserved_length = 0 if self.manifest.is_sparse else window.length
-        upload.raise_if_failed(self._request)
-        while not upload.buffer.reserve(reserved_length, _FAILURE_CHECK_SECONDS):
+        while not has_failed.is_set():
             upload.raise_if_failed(self._request)
-            if has_failed.is_set():
-                return
+            if upload.buffer.reserve(reserved_length, _FAILURE_CHECK_SECONDS):
+                return reserved_length
+        return None
+
+    def _send_window(
+        self, window: ChunkRange, upload: OriginUpload, may_compress: bool, reserved_length: int
+    ) -> None:
         if compress := may_compress and upload.is_limited_by_link():
             self.was_limited_by_link = True
         if self._comparison is None:
@@ -195,11 +199,16 @@ class Pipeline:
         else:
             chunks = self._wait_for_result(self._compared_chunks[window])
             del self._compared_chunks[window]
-        results = self.encoder.encode_window(chunks, compress=compress)
-        self._snapshot.unmap_range(window)
-        if self._base is not None:
-            self._base.unmap_range(window)
-        upload.add_chunks(self._snapshot.data.layout.find_chunks(window), results, reserved_length)
+        # The link would idle while a whole window is compressed.
+        is_split = compress and not self.manifest.is_sparse
+        parts = [(item.byte_range, [item]) for item in chunks] if is_split else [(window, chunks)]
+        for byte_range, part in parts:
+            results = self.encoder.encode_window(part, compress=compress)
+            self._snapshot.unmap_range(byte_range)
+            if self._base is not None:
+                self._base.unmap_range(byte_range)
+            indexes = self._snapshot.data.layout.find_chunks(byte_range)
+            upload.add_chunks(indexes, results, min(reserved_length, byte_range.length))
 
     def _wait_for_result(self, future: Future[ResultT]) -> ResultT:
         if not wait([future], self._request.remaining_seconds).done:
