@@ -267,8 +267,8 @@ def measure_starts(arguments: argparse.Namespace, environment: dict[str, str]) -
             for origin in origins[:count]:
                 origin.start()
             if is_erased and count > 1:
-                url_argument = f"--archive-url={arguments.archive_url}"
-                cluster.run_command("init", url_argument, timeout_seconds=600).check_returncode()
+                options = f"--archive-url={arguments.archive_url}", "--previous-cluster-stopped"
+                cluster.run_command("init", *options, timeout_seconds=600).check_returncode()
             cluster.wait_until_serving(origins[:count])
             seconds, cpu_seconds = (
                 time.monotonic() - start_seconds,

@@ -137,7 +137,10 @@ trap stop_servers EXIT
 for node in "${origin_nodes[@]}"; do
     start_servers "$node" origin 7000 --data-directory "$origin_directory/origin-$node-$start_id"
 done
-weightcast init --archive-url "${ARCHIVE_URL:-file://${run_directory//%/%25}/archive}"
+# Slurm has ended this job's previous start, and every other job in the run directory.
+[[ ${ARCHIVE_URL:-} && $start_id == *.0 ]] || PREVIOUS_CLUSTER_STOPPED=1
+weightcast init --archive-url "${ARCHIVE_URL:-file://${run_directory//%/%25}/archive}" \
+    ${PREVIOUS_CLUSTER_STOPPED:+--previous-cluster-stopped}
 
 publish_token=$WEIGHTCAST_PUBLISH_TOKEN
 unset WEIGHTCAST_PUBLISH_TOKEN # Rollout processes do not receive it.

@@ -124,7 +124,8 @@ def test_host_stops_at_an_archive_that_has_lost_its_version(start_cluster, tmp_p
         origin.kill()
         replace_with_copy(backup, archive_directory)
         origin.restart(erase_data=True)
-        assert cluster.run_command("init", f"--archive-url={url}").returncode == 0
+        command = "init", f"--archive-url={url}", "--previous-cluster-stopped"
+        assert cluster.run_command(*command).returncode == 0
         wait_until(lambda: "has lost version 2" in send_request(cluster, agent, "/health")[1])
         with pytest.raises(weightcast.RequestRefusedError):
             versions.pin_current_version()

@@ -86,7 +86,7 @@ def test_declaration_is_refused_if_the_backup_lists_a_model(start_cluster, tmp_p
     if has_url:
         shutil.rmtree(origin.data_directory)
         origin.start()
-        command = ["init", f"--archive-url={url}"]
+        command = ["init", f"--archive-url={url}", "--previous-cluster-stopped"]
     else:
         directory = f"--data-directory={tmp_path}/restored"
         command = ["restore", origin.data_directory, directory, "--omit-model=policy"]

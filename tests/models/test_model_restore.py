@@ -40,7 +40,7 @@ def run_new_cluster(cluster, *options: str) -> None:
     for origin in cluster.origins:
         shutil.rmtree(origin.data_directory)
         origin.start()
-    result = cluster.run_command("init", *SHORT_LEASE, *options)
+    result = cluster.run_command("init", "--previous-cluster-stopped", *SHORT_LEASE, *options)
     assert result.returncode == 0, result.stderr
 
 
@@ -212,7 +212,8 @@ def test_init_names_a_corrupt_registry_object(start_cluster, tmp_path, model):
     origin.start()
 
     def read_init_error() -> str:
-        return cluster.run_command("init", f"--archive-url={url}", "--timeout-seconds=3").stderr
+        options = f"--archive-url={url}", "--previous-cluster-stopped", "--timeout-seconds=3"
+        return cluster.run_command("init", *options).stderr
 
     wait_until(lambda: f"registry/{path.name} in the archive" in read_init_error())
     path.unlink()

@@ -162,6 +162,7 @@ class World:
                     lease_seconds=shape.lease_seconds,
                     max_pin_seconds=shape.max_pin_seconds,
                     archive_url=ARCHIVE_URL,
+                    previous_cluster_stopped=True,
                     timeout_seconds=INIT_TIMEOUT_SECONDS,
                 )
             except WeightcastError as error:  # A late heartbeat looks like a running cluster.

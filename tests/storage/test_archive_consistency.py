@@ -89,7 +89,8 @@ def take_over_archive(old, start_archive):
     new = start_archive(should_initialize=False, origin_count=1)
     for origin in old.origins:
         origin.pause()
-    assert new.cluster.run_command("init", "--archive-url", new.url).returncode == 0
+    command = "init", "--archive-url", new.url, "--previous-cluster-stopped"
+    assert new.cluster.run_command(*command).returncode == 0
     for origin in old.origins:
         origin.resume()
     return new

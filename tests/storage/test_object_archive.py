@@ -115,13 +115,14 @@ def test_a_new_cluster_continues_with_deltas_and_ends_the_old_one(start_archive)
     old.publish_dense()
     old.publish({"w": perturb_words(old.weights[1]["w"], 0.01)}, request_id="step-2")
     new = start_archive(should_initialize=False)
-    refused = new.cluster.run_command("init", "--archive-url", new.url)
+    command = "init", "--archive-url", new.url, "--previous-cluster-stopped"
+    refused = new.cluster.run_command(*command)
     assert refused.returncode and "a running cluster uses the archive" in refused.stderr
     old.publish_sparse()
 
     for origin in old.origins:
         origin.pause()
-    assert new.cluster.run_command("init", "--archive-url", new.url).returncode == 0
+    assert new.cluster.run_command(*command).returncode == 0
     for origin in old.origins:
         origin.resume()
     new.weights = dict(old.weights)

@@ -168,3 +168,26 @@ def test_successor_outwaits_a_lease_that_is_granted_just_after_its_claim(start_a
     state = call_origin(new, 0, ReadReplicaState(1), ReplicaState)
     (lease,) = (item for item in state.leases if item.version > 0)
     assert lease.remaining_seconds > 605 - (time.monotonic() - start_seconds)
+
+
+def test_takeover_from_a_cluster_that_may_run_needs_a_declaration(start_archive):
+    old = start_archive(origin_count=1)
+    old.publish_dense()
+    old.origins[0].pause()  # The storage shows the same as for an origin that cannot reach it.
+    last_record = ArchivedLog(old.bucket).find_last_record()
+    new = start_archive(origin_count=1, should_initialize=False)
+    command = "init", "--archive-url", new.url
+
+    refused = new.cluster.run_command(*command)
+    assert refused.returncode == 1 and "--previous-cluster-stopped" in refused.stderr
+    assert ArchivedLog(old.bucket).find_last_record() == last_record
+
+    old.kill_cluster()
+    assert new.cluster.run_command(*command, "--previous-cluster-stopped").returncode == 0
+    assert weightcast.find_versions()[-1].version == 1
+
+
+def test_takeover_after_a_clean_stop_needs_no_declaration(start_archive):
+    stop_cluster_with_lease(start_archive, is_clean=True)
+    new = start_archive(origin_count=1, should_initialize=False)
+    assert new.cluster.run_command("init", "--archive-url", new.url).returncode == 0

@@ -53,6 +53,8 @@ def start_empty_origins(cluster, storage=None, backup=None) -> None:
 
 
 def get_init_command(storage, *options: str) -> list[str]:
+    if not any(option.startswith("--next-version") for option in options):
+        options += ("--previous-cluster-stopped",)
     return ["init", f"--archive-url={storage.as_uri()}", *SHORT_LEASE, *options]
 
 

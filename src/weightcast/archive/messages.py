@@ -71,6 +71,7 @@ class PrepareStorage(Struct, frozen=True):
 
     archive_url: str
     cluster_id: str
+    is_previous_cluster_stopped: bool = False  # The operator's declaration.
 
 
 class StoragePrepared(Struct, frozen=True):

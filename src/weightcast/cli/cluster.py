@@ -13,7 +13,13 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from weightcast.cli.options import JsonOption, LogDirectoryOption, ModelsOption, NewArchiveUrlOption
+from weightcast.cli.options import (
+    JsonOption,
+    LogDirectoryOption,
+    ModelsOption,
+    NewArchiveUrlOption,
+    PreviousClusterStoppedOption,
+)
 from weightcast.config import load_config
 from weightcast.errors import ConfigurationError
 
@@ -60,6 +66,7 @@ def start_cluster(
         ),
     ] = None,
     archive_url: NewArchiveUrlOption = None,
+    previous_cluster_stopped: PreviousClusterStoppedOption = False,
     engine: Annotated[str, typer.Option(help="The workers' engine.")] = "standin",
     step_interval_seconds: Annotated[float, typer.Option(min=0, help="As for `worker`.")] = 0.0,
     lease_seconds: Annotated[float, typer.Option(min=0, help="As for `init`.")] = 60.0,
@@ -98,7 +105,11 @@ def start_cluster(
         workers_per_agent=workers_per_agent,
         gateway_count=gateway_count,
         models=models or (),
-        init_arguments=("--lease-seconds", str(lease_seconds)),
+        init_arguments=(
+            "--lease-seconds",
+            str(lease_seconds),
+            *["--previous-cluster-stopped"] * previous_cluster_stopped,
+        ),
         origin_arguments=("--archive-limit-bytes", str(archive_limit_bytes))
         if archive_limit_bytes
         else (),

@@ -15,6 +15,7 @@ from weightcast.cli.options import (
     NewArchiveUrlOption,
     OnlyDefaultModelOption,
     OriginsOption,
+    PreviousClusterStoppedOption,
     parse_head_versions,
 )
 from weightcast.config import DEFAULT_MIN_LEASE_SECONDS, ClusterConfig, load_config
@@ -63,6 +64,7 @@ def run_init(
         ),
     ] = None,
     archive_url: NewArchiveUrlOption = None,
+    previous_cluster_stopped: PreviousClusterStoppedOption = False,
     timeout_seconds: Annotated[
         float, typer.Option(min=0, help="How long to wait for every origin.")
     ] = 300.0,
@@ -138,6 +140,7 @@ def run_init(
             accept_data_loss,
             timeout_seconds,
             inherits_pin_seconds=max_pin_seconds is None,
+            is_previous_cluster_stopped=previous_cluster_stopped,
         )
     )
     is_new = settings.cluster_id == proposed.cluster_id
@@ -232,6 +235,7 @@ async def _initialize(
     timeout_seconds: float,
     *,
     inherits_pin_seconds: bool,
+    is_previous_cluster_stopped: bool,
 ) -> tuple["ClusterSettings", bool]:
     """Return the settings, and whether a restore was completed."""
     from weightcast.archive.objects.setup import declare_restore, prepare_storage, wait_for_claim
@@ -260,7 +264,11 @@ async def _initialize(
             check_options(stored)
         elif proposed.archive_url:
             proposed = await prepare_storage(
-                connections, proposed, timeout_seconds, inherits_pin_seconds=inherits_pin_seconds
+                connections,
+                proposed,
+                timeout_seconds,
+                inherits_pin_seconds=inherits_pin_seconds,
+                is_previous_cluster_stopped=is_previous_cluster_stopped,
             )
             if proposed.restored_version:
                 origin = next(iter(connections))

@@ -53,6 +53,14 @@ ArchiveUrlOption = Annotated[
         show_default=False,
     ),
 ]
+PreviousClusterStoppedOption = Annotated[
+    bool,
+    typer.Option(
+        "--previous-cluster-stopped",
+        help="Declare that the origins that last used --archive-url have stopped, if they could "
+        "not record that there.",
+    ),
+]
 NewArchiveUrlOption = Annotated[
     str | None,
     typer.Option(

@@ -32,12 +32,14 @@ async def prepare_storage(
     timeout_seconds: float,
     *,
     inherits_pin_seconds: bool = False,
+    is_previous_cluster_stopped: bool = False,
 ) -> ClusterSettings:
     """Return `settings` with the effects of the last restore, or raise. No origin has them yet.
 
     With `inherits_pin_seconds`, they also get the previous cluster's `max_pin_seconds`, if any.
     """
-    request = PrepareStorage(settings.archive_url, settings.cluster_id)
+    is_stopped = is_previous_cluster_stopped or settings.restored_version > 0  # A restore needs it.
+    request = PrepareStorage(settings.archive_url, settings.cluster_id, is_stopped)
     replies = await _call_each(origins, request, StoragePrepared, timeout_seconds)
     version = max(settings.restored_version, *(reply.min_next_version for reply in replies))
     if inherits_pin_seconds and (pin_seconds := max(reply.max_pin_seconds for reply in replies)):

@@ -122,7 +122,7 @@ class StorageService:
         if self._origin_index == 0:
             await asyncio.to_thread(bucket.create_directory)
             await asyncio.to_thread(check_model_archives, bucket)
-            await self._register_cluster(bucket, message.cluster_id)
+            await self._register_cluster(bucket, message)
         await asyncio.to_thread(claims.check_registration, bucket, message.cluster_id)
         return messages.StoragePrepared(
             await asyncio.to_thread(read_min_next_version, bucket),
@@ -137,16 +137,28 @@ class StorageService:
             raise ConfigurationError("a concurrent `weightcast init` has created a cluster")
         return await restore_archive(message)
 
-    async def _register_cluster(self, bucket: Bucket, cluster_id: str) -> None:
-        """Raise if another cluster runs on the archive."""
+    async def _register_cluster(self, bucket: Bucket, message: messages.PrepareStorage) -> None:
+        """Raise if another cluster runs on the archive, or may run and is not declared stopped.
+
+        Origins that cannot reach the storage write no heartbeat, and still grant leases.
+        """
         heartbeats = await asyncio.to_thread(read_heartbeats, bucket)
         tail = await asyncio.to_thread(ArchivedLog(bucket).find_last_record)
         generation_id = tail.generation_id if tail else None
-        if heartbeats and find_stopped_state(heartbeats, generation_id) is PredecessorState.UNKNOWN:
+        is_unknown = find_stopped_state(heartbeats, generation_id) is PredecessorState.UNKNOWN
+        if heartbeats and is_unknown:
             watch = HeartbeatWatch(bucket.url)
             # With settings, a concurrent `init` has started this cluster.
             while self._log.settings is None and not watch.record_poll(heartbeats):
                 await asyncio.to_thread(write_probe, bucket)
                 await asyncio.sleep(POLL_SECONDS)
                 heartbeats = await asyncio.to_thread(read_heartbeats, bucket)
-        await asyncio.to_thread(claims.register_cluster, bucket, cluster_id)
+        is_undeclared = is_unknown and not message.is_previous_cluster_stopped
+        if tail is not None and is_undeclared and self._log.settings is None:
+            raise ConfigurationError(
+                f"cluster_id={tail.cluster_id} has not recorded its stop in the archive "
+                f"{bucket.url}. If its origins run and cannot reach the storage, its hosts would "
+                "keep serving stale versions: check that those origins have stopped, and repeat "
+                "the command with --previous-cluster-stopped"
+            )
+        await asyncio.to_thread(claims.register_cluster, bucket, message.cluster_id)
