@@ -1,7 +1,9 @@
-"""The lock of `fetch` does not conflict with a caller's lock on the output directory."""
+"""The lock of `fetch` excludes other fetches, and no caller that locks the output directory."""
 
+import errno
 import fcntl
 import os
+from unittest.mock import Mock
 
 import pytest
 
@@ -19,3 +21,18 @@ async def test_callers_lock_on_the_directory_does_not_block_fetch(tmp_path, monk
             async with fetch._lock_output_directory(tmp_path):
                 pass
     assert not list(tmp_path.iterdir())
+
+
+# Lustre without `flock`, NFS without its lock daemon, and NFS with a read-only descriptor.
+@pytest.mark.parametrize("error_number", [errno.ENOSYS, errno.ENOLCK, errno.EBADF])
+async def test_fetches_exclude_each_other_without_flock(tmp_path, monkeypatch, error_number):
+    monkeypatch.setattr(fetch, "LOCK_TIMEOUT_SECONDS", 0.0)
+    monkeypatch.setattr(fetch, "fcntl", Mock(LOCK_EX=2, LOCK_NB=4))
+    fetch.fcntl.flock.side_effect = OSError(error_number, os.strerror(error_number))
+    for _ in range(2):
+        async with fetch._lock_output_directory(tmp_path):
+            with pytest.raises(OperationTimeoutError, match="If no fetch is running, remove"):
+                async with fetch._lock_output_directory(tmp_path):
+                    pass
+            fetch._check_output_directory(tmp_path, overwrite=False)
+        assert not list(tmp_path.iterdir())

@@ -31,6 +31,7 @@ LOCK_RETRY_SECONDS = 0.05
 STAGING_PREFIX = ".weightcast-partial-"
 LOCK_FILE_NAME = f"{STAGING_PREFIX}lock"
 WEIGHT_FILE_PATTERNS = ("*.safetensors", "*.safetensors.index.json")
+EXCLUSIVE_FILE_NAME = f"{STAGING_PREFIX}exclusive"  # It exists only while a fetch holds it.
 _ACL_ATTRIBUTE = "system.posix_acl_access"
 
 
@@ -87,15 +88,6 @@ def _check_destinations(directory: Path, manifest: Manifest) -> None:
         )
 
 
-def _is_locked_elsewhere(descriptor: int) -> bool:
-    """Take the lock if it is free. Some shared file systems have no flock."""
-    try:
-        fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
-    except OSError as error:
-        return isinstance(error, BlockingIOError)
-    return False
-
-
 def _is_current_file(descriptor: int, path: Path) -> bool:
     """The lock's previous holder may have removed the file since it was opened."""
     with contextlib.suppress(FileNotFoundError):
@@ -103,25 +95,46 @@ def _is_current_file(descriptor: int, path: Path) -> bool:
     return False
 
 
+def _try_locking(directory: Path, stack: contextlib.ExitStack) -> bool:
+    """Lock a temporary file, because the caller may hold a lock on `directory` itself.
+
+    Without flock, the lock is a file's exclusive creation, which outlasts a killed holder.
+    """
+    path = directory / LOCK_FILE_NAME
+    descriptor = os.open(path, os.O_RDONLY | os.O_CREAT | os.O_NOFOLLOW, 0o666)
+    stack.callback(os.close, descriptor)
+    try:
+        fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+    except BlockingIOError:
+        return False
+    except OSError:
+        stack.callback(path.unlink, missing_ok=True)
+        try:
+            (path := directory / EXCLUSIVE_FILE_NAME).touch(exist_ok=False)
+        except FileExistsError:
+            return False
+    else:
+        if not _is_current_file(descriptor, path):
+            return False
+    stack.callback(path.unlink, missing_ok=True)
+    return True
+
+
 @contextlib.asynccontextmanager
 async def _lock_output_directory(directory: Path) -> AsyncIterator[None]:
-    """Lock a temporary file, because the caller may hold a lock on `directory` itself."""
-    deadline_seconds, path = time.monotonic() + LOCK_TIMEOUT_SECONDS, directory / LOCK_FILE_NAME
+    deadline_seconds = time.monotonic() + LOCK_TIMEOUT_SECONDS
     while True:
-        descriptor = os.open(path, os.O_RDONLY | os.O_CREAT | os.O_NOFOLLOW, 0o666)
-        try:
-            if not _is_locked_elsewhere(descriptor) and _is_current_file(descriptor, path):
-                try:
-                    yield
-                finally:
-                    path.unlink(missing_ok=True)
+        with contextlib.ExitStack() as stack:
+            if _try_locking(directory, stack):
+                yield
                 return
-        finally:
-            os.close(descriptor)
         if time.monotonic() >= deadline_seconds:
+            path = directory / EXCLUSIVE_FILE_NAME
             raise OperationTimeoutError(
                 f"another process has locked output_directory={str(directory)!r} for "
                 f"{LOCK_TIMEOUT_SECONDS:g} s"
+                + f". If no fetch is running, remove {str(path)!r}"
+                * path.exists()
             )
         await asyncio.sleep(LOCK_RETRY_SECONDS)
 
