@@ -6,6 +6,7 @@ import random
 import shutil
 import tempfile
 import tracemalloc
+from concurrent.futures import ThreadPoolExecutor
 from unittest.mock import Mock
 
 import pytest
@@ -28,7 +29,11 @@ from weightcast.archive.rebuild import PackSink, PackSource
 from weightcast.archive.repair import write_full_copy
 from weightcast.codec.chunk_decoder import decode_payload
 from weightcast.config import KIB, MIB
-from weightcast.errors import ChecksumMismatchError, VersionUnavailableError
+from weightcast.errors import (
+    ChecksumMismatchError,
+    StorageUnavailableError,
+    VersionUnavailableError,
+)
 from weightcast.format.digest import hash_chunk
 from weightcast.format.encoding import EncodedChunk, Encoding
 from weightcast.format.manifest import ChunkRange, Extent
@@ -315,3 +320,11 @@ async def test_full_copy_gets_no_chunk_that_only_has_the_right_checksum(store, m
     monkeypatch.setattr("weightcast.archive.rebuild.decode_payload", decode_to_collision)
     with pytest.raises(ChecksumMismatchError):
         PackSource.open_pack(store, head.update_id).read_independent_payload(1)
+
+
+def test_rebuild_that_outlasts_the_prefetch_pool_raises_a_retryable_error():
+    """At the interpreter's exit, every pool refuses new tasks, and a rebuild may still run."""
+    (pool := ThreadPoolExecutor()).shutdown()
+    source = PackSource(Mock(prefetch_pool=pool), Mock(files=()), None, Mock())
+    with pytest.raises(StorageUnavailableError):
+        next(source._read_payloads([(source, 0, None)] * 2))
