@@ -11,3 +11,5 @@
 **Cost.** While the head is damaged, a change of tensors that keeps every file's size is not refused.
 
 **Tests.** In `tests/storage/test_storage_recovery.py`: `test_a_new_learner_replaces_a_head_whose_header_is_lost`.
+
+**Since then.** [That guess is deleted](damaged-head-passed-schema-check.md).

@@ -12,7 +12,7 @@ from tests.publisher.test_inputs import take_snapshot, write_files
 from weightcast import InvalidWeightsError, Publisher, RequestConflictError, SchemaChangeError
 from weightcast.archive import client as archive_client
 from weightcast.archive.messages import ReadRange
-from weightcast.errors import ChecksumMismatchError
+from weightcast.errors import ChecksumMismatchError, VersionUnavailableError
 
 MODEL_OPTIONS = {
     "vocab_size": 32,
@@ -224,6 +224,23 @@ def test_corrupt_file_of_the_head_blocks_no_publish_that_replaces_it(
         publisher.publish(tensors, extra_files=tmp_path)
         monkeypatch.setattr(archive_client, "_call_origin", refuse_range)
         assert new_publisher.publish(tensors, extra_files=tmp_path, timeout_seconds=60).version == 2
+
+
+def test_corrupt_file_of_the_head_hides_no_lost_template(cluster, tmp_path, monkeypatch):
+    async def refuse_range(origin, message, *arguments):
+        if isinstance(message, ReadRange):
+            raise ChecksumMismatchError("the pack is corrupt")
+        return await call_origin(origin, message, *arguments)
+
+    tensors, call_origin = {"weight": torch.ones(4)}, archive_client._call_origin
+    (path := tmp_path / "tokenizer_config.json").write_text('{"chat_template": "a"}')
+    with Publisher() as publisher, Publisher() as new_publisher:
+        publisher.publish(tensors, extra_files=tmp_path)
+        path.write_text('{"name_or_paths": "a"}')
+        monkeypatch.setattr(archive_client, "_call_origin", refuse_range)
+        for item in (publisher, new_publisher):
+            with pytest.raises(VersionUnavailableError, match=f"{path.name}.*allow_schema_change"):
+                item.publish(tensors, extra_files=tmp_path, timeout_seconds=60)
 
 
 @pytest.mark.parametrize(

@@ -344,15 +344,17 @@ def test_a_stalled_request_does_not_outlast_the_timeout(start_archive, proxy, st
     assert all(timely_returns)
 
 
-def test_a_new_learner_replaces_a_head_whose_header_is_lost(start_archive):
+def test_a_new_learner_replaces_a_head_whose_header_is_lost_only_without_the_check(start_archive):
     archive = start_archive(origin_count=1)
     archive.publish_dense()
     archive.publish_sparse()
     archive.damage_object(min(archive.list_objects("segments", 1)), "missing")
     with weightcast.Publisher() as archive.publisher:
-        with pytest.raises(VersionUnavailableError, match="allow_schema_change"):
-            archive.publish({"other": np.zeros(8)})
-        archive.publish({"w": perturb_words(archive.weights[2]["w"], 0.01)})
+        for weights in ({"other": np.zeros(8)}, {"x": archive.weights[2]["w"]}):  # Of equal size.
+            with pytest.raises(VersionUnavailableError, match="allow_schema_change"):
+                archive.publish(weights)
+        weights = {"w": perturb_words(archive.weights[2]["w"], 0.01)}
+        archive.publish(weights, allow_schema_change=True)
     archive.assert_fetchable(3)
 
 

@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import json
-import logging
 import re
 import time
 from collections.abc import Container
@@ -17,7 +16,8 @@ from weightcast.errors import (
     SchemaChangeError,
     VersionUnavailableError,
 )
-from weightcast.format.manifest import ChunkRange, Manifest
+from weightcast.format.chunk_table import UploadDigests
+from weightcast.format.manifest import ChunkLayout, ChunkRange, Manifest
 from weightcast.format.model_files import (
     GENERATION_CONFIGURATION_NAME,
     decode_configuration,
@@ -28,8 +28,6 @@ from weightcast.format.safetensors import Schema
 from weightcast.log.entry import LogEntry
 from weightcast.publisher.snapshot import Snapshot, has_chat_template
 from weightcast.tensors.model_format import ModelFormat
-
-logger = logging.getLogger(__name__)
 
 # What an engine needs beside the weights. The files of one entry are alternatives, because
 # releases of transformers save a tokenizer in different forms.
@@ -48,6 +46,7 @@ _NAMED_TEMPLATE_PATTERN = re.compile(r"additional_chat_templates/.*\.jinja")
 _TOKENIZER_CONFIGURATION_NAME = "tokenizer_config.json"
 _GENERATION_PATTERN = re.compile(re.escape(GENERATION_CONFIGURATION_NAME))
 _REMEDY = "If that is intended, pass allow_schema_change=True or --allow-schema-change"
+_DAMAGE_REMEDY = "To replace it, pass allow_schema_change=True or --allow-schema-change"
 
 
 class _Head(NamedTuple):
@@ -57,6 +56,7 @@ class _Head(NamedTuple):
     # If False, the file need not be read.
     may_embed_chat_template: bool = True
     may_have_generation_eos: bool = True
+    digests: UploadDigests | None = None  # None if this publisher has committed it.
 
 
 class SchemaCheck:
@@ -93,19 +93,12 @@ class SchemaCheck:
             try:
                 schema = await self._archive.read_schema(head.update_id, timeout_seconds)
             except VersionUnavailableError as error:
-                if await self._has_files_of(head, snapshot):
-                    logger.warning(
-                        "compared only the file names and sizes with version %d: error=%r",
-                        head.version,
-                        str(error),
-                    )
-                    return
                 raise VersionUnavailableError(
                     f"cannot compare the tensors with those of version {head.version}: {error}. "
-                    "To replace it, pass allow_schema_change=True or --allow-schema-change"
+                    f"{_DAMAGE_REMEDY}"
                 ) from error
             manifest = await self._archive.read_manifest(head.update_id)
-            self._head = _Head(head.digest, schema, manifest)
+            self._head = _Head(head.digest, schema, manifest, digests=head.digests)
         patterns = list(_MODEL_FILE_PATTERNS)
         if not snapshot.may_embed_chat_template:
             patterns += [_CHAT_TEMPLATE_PATTERN, _NAMED_TEMPLATE_PATTERN]
@@ -143,7 +136,7 @@ class SchemaCheck:
         is_kept = snapshot.may_have_generation_eos
         if is_kept or not head.may_have_generation_eos or configuration is None:
             return False
-        content = await self._read_file(head.manifest, name, snapshot, deadline)
+        content = await self._read_file(head, name, snapshot, deadline)
         with contextlib.suppress(InvalidWeightsError):  # A malformed file is no loss.
             token_ids = list_eos_token_ids(decode_configuration(content, name))
             remaining_ids = list_eos_token_ids(json.loads(configuration))
@@ -158,33 +151,39 @@ class SchemaCheck:
         if has_file or snapshot.may_embed_chat_template or not head.may_embed_chat_template:
             return False
         name = _TOKENIZER_CONFIGURATION_NAME
-        return has_chat_template(await self._read_file(head.manifest, name, snapshot, deadline))
+        return has_chat_template(await self._read_file(head, name, snapshot, deadline))
 
     async def _read_file(
-        self, head: Manifest, name: str, snapshot: Snapshot, deadline: float
+        self, head: _Head, name: str, snapshot: Snapshot, deadline: float
     ) -> bytes:
-        """Return no bytes if `head` lacks the file, or has lost it and `snapshot` replaces it."""
-        ranges = [ChunkRange(i, 0, f.size) for i, f in enumerate(head.files) if f.name == name]
+        """Return no bytes if `head` lacks the file. A damaged one can equal that of `snapshot`."""
+        files = enumerate(head.manifest.files)
+        ranges = [ChunkRange(index, 0, file.size) for index, file in files if file.name == name]
         content = b""
         try:
             for page in ranges[0].split_range(MAX_PAGE_BYTES) if ranges else ():
                 content += await self._archive.read_range_with_retries(
-                    head.update_id, page, max(0.0, deadline - time.monotonic())
+                    head.manifest.update_id, page, max(0.0, deadline - time.monotonic())
                 )
         except (VersionUnavailableError, ChecksumMismatchError) as error:
-            if all(file.name != name for file in snapshot.data.manifest.files):
-                raise
-            logger.warning("did not compare file=%s: error=%r", name, str(error))
-            return b""
+            content = snapshot.setting_files.get(name, b"")
+            if not await self._has_content(head, ranges[0], content):
+                raise VersionUnavailableError(
+                    f"cannot compare {name} with that of the head: {error}. {_DAMAGE_REMEDY}"
+                ) from error
         return content
 
-    async def _has_files_of(self, head: LogEntry, snapshot: Snapshot) -> bool:
-        """A damaged head must not block the publish that replaces it."""
-        with contextlib.suppress(VersionUnavailableError):
-            head_files = (await self._archive.read_manifest(head.update_id)).files
-            files = snapshot.data.manifest.files
-            return [(f.name, f.size) for f in head_files] == [(f.name, f.size) for f in files]
-        return False
+    async def _has_content(self, head: _Head, file_range: ChunkRange, content: bytes) -> bool:
+        """Return whether the head's chunk table proves that a file of it has `content`."""
+        if head.digests is None or len(content) != file_range.length:
+            return False
+        table = await self._archive.read_table(head.manifest, head.digests)
+        layout = ChunkLayout(head.manifest)
+        chunks = {index: layout.locate_chunk(index) for index in layout.find_chunks(file_range)}
+        return all(
+            table.get_row(index).matches_digest(memoryview(content)[offset : offset + length])
+            for index, (_, offset, length) in chunks.items()
+        )
 
 
 def check_model_files(

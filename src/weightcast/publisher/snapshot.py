@@ -40,6 +40,7 @@ from weightcast.tensors.validation import read_configuration
 
 _MIN_BLOCKS_PER_THREAD = 4  # A model of a few blocks is copied sooner without waking threads.
 _SAMPLES_PER_CHUNK = 64
+_SETTING_FILE_NAMES = ("tokenizer_config.json", GENERATION_CONFIGURATION_NAME)
 _TEMPLATE_FIELD = re.compile(rb'"chat_template"\s*:\s*["\[{]')
 _EOS_FIELD = re.compile(rb'"eos_token_id"\s*:\s*\[?\s*\d')
 
@@ -83,6 +84,11 @@ class Snapshot:
         self.model_format = ModelFormat.from_files(source.files if source.headers else ())
         self.may_embed_chat_template = _may_embed_chat_template(source.files)
         self.may_have_generation_eos = _may_have_generation_eos(source.files)
+        self.setting_files = {  # The schema check compares them with a damaged head's hashes.
+            file.name: read_segment(file, MAX_HEADER_SIZE)
+            for file in source.files
+            if file.is_local and file.name in _SETTING_FILE_NAMES
+        }
         self.adapter_configuration: dict[str, Any] = {}
         for file in source.files if source.headers else ():
             if file.name == ADAPTER_CONFIGURATION_NAME and file.is_local:
