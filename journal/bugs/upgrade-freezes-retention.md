@@ -7,3 +7,4 @@
 - **Limits:** a forward step between two protected versions ends the older ones' protection early by that much. They then go if the archive is full and no running request pins them. The time since the last publish does not count, which can take space for one more version.
 - **Cost:** one read of each protected entry, at the first start.
 - **Tests:** `test_upgrade_keeps_the_ages_of_the_versions`.
+- **Since then:** [the estimate is deleted](upgrade-trusted-a-wall-clock.md), because of that limit.

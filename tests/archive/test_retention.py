@@ -86,29 +86,25 @@ async def test_restart_keeps_the_ages_of_the_versions(
     assert retention.horizon.first_protected_version == expected_version
 
 
-@pytest.mark.parametrize(
-    ("unix_seconds", "expected_version"), [(1200, 5), (1e9, 5), (1000, 4), (0, 1)]
-)
-async def test_upgrade_keeps_the_ages_of_the_versions(
-    tmp_path, clock, monkeypatch, unix_seconds, expected_version
-):
+async def test_upgrade_ends_no_protection_after_a_step_of_the_wall_clock(tmp_path, clock):
     log, store, entries = FakeLog(), open_store(tmp_path), {}
     for version in range(1, 11):
         log.append_entry(f"update{version}")
         entries[version] = log.head
         (path := store.directory / f"update{version}{PACK_SUFFIX}").touch()
-        os.utime(path, (0, 1 if version == 9 else 100 * version))
-    entries[9] = replace(entries[9], rollback_version=1)
+        os.utime(path, (0, version + 10**6 * (version > 8)))
     log.read_entry = AsyncMock(side_effect=entries.get)
-    monkeypatch.setattr(horizon_tracker, "time", Mock(time=lambda: unix_seconds))
-    marks_text = '{"cluster_id": "cluster", "first_protected_version": 1}'
+    marks_text = '{"cluster_id": "cluster", "first_protected_version": 2}'
     (store.directory / MARKS_FILE_NAME).write_text(marks_text)
     retention = create_retention(log, store)
 
-    for clock.seconds in (0.0, MAX_PIN_SECONDS - 200):
+    for clock.seconds in (0.0, MAX_PIN_SECONDS - 1):
         await retention.run_periodic_work()
+    assert retention.horizon.first_protected_version == 2
 
-    assert retention.horizon.first_protected_version == expected_version
+    clock.seconds = MAX_PIN_SECONDS
+    await retention.run_periodic_work()
+    assert retention.horizon.first_protected_version == 7
 
 
 def test_replaced_origin_adopts_the_ages_that_a_peer_knows():

@@ -1,7 +1,6 @@
 """Open bugs of sessions after a reboot, and of an archive on storage."""
 
 import tarfile
-from unittest.mock import AsyncMock, Mock
 
 import pytest
 from msgspec.structs import replace
@@ -11,8 +10,6 @@ from tests.known_issues.test_origin_issues import mark_open_bug
 from tests.storage import test_stored_format as stored_format
 from weightcast.archive.objects.bucket import Bucket
 from weightcast.archive.objects.log import ArchivedLog
-from weightcast.archive.retention import PinHorizon
-from weightcast.origin.content.objects.retention import ObjectRetention
 
 
 @mark_open_bug("only the origins that have stored a session date it")
@@ -33,14 +30,3 @@ def test_earlier_release_cannot_read_the_last_record_after_an_upgrade(tmp_path):
     record = stored_format.create_claim_record(tail.number + 1, tail.generation_id)
     log.append_record(replace(record, head_version=tail.head_version))
     assert stored_format.read_format_version(bucket, log.find_last_record().number) > 2
-
-
-@mark_open_bug("the default limit reserves the next upload's space only while that space is free")
-@pytest.mark.parametrize(
-    "measurements", [[(100, 0)], [(90, 1000), (90, 1000), (100, 0)]], ids=["start", "publish"]
-)
-def test_shared_directory_that_fills_at_a_start_or_a_publish_drops_no_version(measurements):
-    retention = ObjectRetention(Mock(), Mock(), PinHorizon(), None, "token", AsyncMock())
-    for used_bytes, free_bytes in measurements:
-        retention._update_default_limit(10, used_bytes, free_bytes)
-    assert retention._limit_bytes >= 100 + 10

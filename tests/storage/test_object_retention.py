@@ -1,5 +1,6 @@
 """On storage, retention counts the pins of evaluations, and continues across a restart."""
 
+import os
 import re
 import threading
 
@@ -203,3 +204,24 @@ def test_a_restart_during_an_unmarked_removal_refuses_only_earlier_versions(star
     assert weightcast.roll_back_to(2).version == 7  # It is older than the latest four.
     archive.bucket.remove_objects("rollback-bounds", ["2"])
     assert weightcast.roll_back_to(1).version == 8
+
+
+def test_limit_of_a_minority_of_the_origins_drops_no_version(start_archive):
+    def lower_limit(origin):
+        origin.command.append("--archive-limit-bytes=1")
+        origin.restart()
+        archive.wait_for_origins()
+
+    archive = start_archive("--max-pin-seconds=0.5", "--lease-seconds=1")
+    archive.publish_dense(6)
+    first, second, _ = archive.origins
+    with s3.FaultProxy(os.environ["AWS_ENDPOINT"].removeprefix("http://")) as first_proxy:
+        first.environment |= first_proxy.environment
+        lower_limit(first)
+        wait_until(lambda: archive.read_state(first).first_protected_version == 3)
+        wait_for_whole_scan(first_proxy)
+        wait_for_whole_scan(first_proxy)
+        assert len(archive.list_objects("indexes")) == 6
+
+        lower_limit(second)
+        wait_until(lambda: len(archive.list_objects("indexes")) == 4)

@@ -2,7 +2,6 @@
 
 import logging
 from collections.abc import Callable, Collection, Iterable
-from functools import partial
 
 from weightcast.archive.retention import find_required_packs, select_packs_to_drop
 from weightcast.archive.store import ArchiveStore
@@ -10,7 +9,6 @@ from weightcast.log.entry import LogEntry, get_version
 from weightcast.origin.content.pins.horizon_tracker import HorizonTracker
 from weightcast.origin.log.service import LogService
 from weightcast.system.runtime import get_boot_seconds, wait_for_event
-from weightcast.system.tasks import run_in_thread
 
 logger = logging.getLogger(__name__)
 
@@ -158,7 +156,7 @@ class ArchiveRetention:
         settings, store = self._log.live_settings, self._store
         if settings is None or not self._log.is_active:
             return
-        if marks := await self._tracker.load_marks(settings.cluster_id, self._read_timestamp):
+        if marks := await self._tracker.load_marks(settings.cluster_id):
             store.restore_peak(marks.peak_bytes)
         self._tracker.update_horizon()
         expiry_seconds = get_boot_seconds() - settings.max_pin_seconds
@@ -267,7 +265,3 @@ class ArchiveRetention:
             version = self._versions.pop(update_id, None)
             logger.info("dropping pack: version=%s update_id=%s", version, update_id)
         await self._store.remove_packs(update_ids)
-
-    async def _read_timestamp(self, entry: LogEntry, head: LogEntry) -> float | None:
-        read = partial(self._store.read_modification_seconds, entry.update_id)
-        return await run_in_thread(self._store.executor, read)

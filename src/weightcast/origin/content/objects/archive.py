@@ -31,6 +31,7 @@ from weightcast.origin.content.objects.control_storage import ControlStorage
 from weightcast.origin.content.objects.heartbeat_writer import HeartbeatWriter
 from weightcast.origin.content.objects.host_reader import HostReader
 from weightcast.origin.content.objects.log_archiver import LogArchiver
+from weightcast.origin.content.objects.majority_limit import read_majority_limit
 from weightcast.origin.content.objects.majority_pins import read_pinned_versions
 from weightcast.origin.content.objects.marks import ArchivedMarks
 from weightcast.origin.content.objects.ownership import Ownership, OwnerState
@@ -51,11 +52,6 @@ RETRY_SECONDS = 0.2
 LAST_HEARTBEAT_TIMEOUT_SECONDS = 3.0
 BALLAST_INTERVAL_SECONDS = 30.0
 CONTROL_THREAD_COUNT = 4
-
-
-async def _read_timestamp(entry: LogEntry, head: LogEntry) -> float | None:
-    """The clock is the last publisher's."""
-    return entry.published_unix_seconds if entry.publisher_epoch == head.publisher_epoch else None
 
 
 class ObjectArchive:
@@ -95,6 +91,7 @@ class ObjectArchive:
             limit_bytes,
             removal_token=f"{settings.cluster_id}.{origin_index}",
             read_pinned_versions=read_majority_pins,
+            read_majority_limit=partial(read_majority_limit, peers),
         )
         self._scrubber = ObjectScrubber(log, self.catalog, origin_index / settings.origin_count)
         self._repair = ObjectRepair(self.catalog, HostReader(peers, origin_index, log))
@@ -211,7 +208,7 @@ class ObjectArchive:
 
     async def _track_horizon(self) -> None:
         if self._log.is_active:
-            await self._tracker.load_marks(self._cluster_id, _read_timestamp)
+            await self._tracker.load_marks(self._cluster_id)
             self._tracker.update_horizon()
             await self._tracker.save_marks(self._cluster_id)
 

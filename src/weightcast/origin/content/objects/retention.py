@@ -6,6 +6,7 @@ entry. It learns of a rollback from its hold in the storage, and of the pins fro
 
 import contextlib
 import logging
+import math
 import secrets
 from collections.abc import Awaitable, Callable
 from typing import NamedTuple
@@ -42,14 +43,16 @@ class ObjectRetention:
         limit_bytes: int | None,
         removal_token: str,
         read_pinned_versions: Callable[[], Awaitable[set[int]]],
+        read_majority_limit: Callable[[int], Awaitable[float]],
     ) -> None:
         """`removal_token` is that of the origin's earlier processes, and of no other origin."""
         self.latest_order = (0, 0)  # Of the uploads that have begun.
         self._log = log
         self._catalog = catalog
         self._has_default_limit = limit_bytes is None
-        self._limit_bytes = limit_bytes or MIN_DEFAULT_LIMIT_BYTES
-        self._peak_bytes = 0
+        self._limit_bytes = limit_bytes or 0  # The default is unknown until the first plan.
+        self._peak_bytes: int | None = None  # Of a directory, with the space for the next upload.
+        self._read_majority_limit = read_majority_limit
         self._horizon = horizon  # The caller advances it.
         self._versions: dict[str, int] = {}  # Of the committed uploads that have objects.
         self._original_versions: dict[str, int] = {}  # Of the readable ones, before any rollback.
@@ -90,13 +93,13 @@ class ObjectRetention:
         unfinished_names = sorted(set(packs.parse_pack_names(prefixes)).difference(indexed_names))
         if await catalog.restore_indexes([*indexed_names, *unfinished_names], is_committed):
             return Removals([], [])  # The listings are outdated.
-        free_bytes = await catalog.call_storage(bucket.measure_free_bytes)
+        limit_bytes = await self._read_limit()
         # No suspension follows, so that every decision uses one state of the log.
         self._index_versions(
             {*catalog.stored_packs, *indexed_names, *tombstones, *unfinished_names}
         )
         head_order = self._get_head_order()
-        dropped_ids = set(self._select_old_versions(head_order, free_bytes))
+        dropped_ids = set(self._select_old_versions(head_order, limit_bytes))
         self._update_unread_version_bound(dropped_ids)
         obsolete_names = [
             name
@@ -265,24 +268,35 @@ class ObjectRetention:
         """What other programs write to a directory's file system only stops the growth."""
         limit_bytes = max(MIN_DEFAULT_LIMIT_BYTES, DEFAULT_LIMIT_COPY_COUNT * version_size)
         if free_bytes is not None:
-            # Protected versions may exceed the limit, which must not raise it.
-            reserved_bytes = used_bytes + min(version_size, free_bytes)  # With the next upload.
-            self._peak_bytes = max(
-                self._peak_bytes or used_bytes, min(reserved_bytes, self._limit_bytes)
-            )
-            limit_bytes = min(limit_bytes, max(self._peak_bytes, (used_bytes + free_bytes) // 2))
+            peak_bytes = used_bytes + version_size  # Even if other programs have taken the space.
+            if self._peak_bytes is not None:  # Protected versions must not raise the limit.
+                peak_bytes = max(self._peak_bytes, min(peak_bytes, self._limit_bytes))
+            self._peak_bytes = peak_bytes
+            limit_bytes = min(limit_bytes, max(peak_bytes, (used_bytes + free_bytes) // 2, 1))
         self._limit_bytes = limit_bytes
 
-    def _select_old_versions(
-        self, head_order: tuple[int, int], free_bytes: int | None
-    ) -> list[str]:
-        """Return the uploads to drop so that one more full version fits within the limit."""
-        catalog, used_bytes = self._catalog, self._count_used_bytes()
-        manifests = (pack.summary.manifest for pack in catalog.packs.values())
-        version_size = max((manifest.total_size for manifest in manifests), default=0)
+    def _get_version_size(self) -> int:
+        manifests = (pack.summary.manifest for pack in self._catalog.packs.values())
+        return max((manifest.total_size for manifest in manifests), default=0)
+
+    async def _read_limit(self) -> float:
+        """Return the limit for this plan, which is infinite if no old version may go."""
+        free_bytes = await self._catalog.call_storage(self._catalog.bucket.measure_free_bytes)
+        used_bytes, version_size = self._count_used_bytes(), self._get_version_size()
         if self._has_default_limit:
             self._update_default_limit(version_size, used_bytes, free_bytes)
-        if not self._horizon.has_all_pins.is_set():
+        if (
+            used_bytes + version_size <= self._limit_bytes
+            or not self._horizon.has_all_pins.is_set()
+        ):
+            return math.inf
+        return await self._read_majority_limit(self._limit_bytes)
+
+    def _select_old_versions(self, head_order: tuple[int, int], limit_bytes: float) -> list[str]:
+        """Return the uploads to drop so that one more full version fits within `limit_bytes`."""
+        catalog = self._catalog
+        excess_bytes = self._count_used_bytes() + self._get_version_size() - limit_bytes
+        if excess_bytes <= 0:
             return []
         sizes = dict.fromkeys(catalog.packs, 0)
         for name, pack in catalog.stored_packs.items():
@@ -303,5 +317,5 @@ class ObjectRetention:
                 (key for key, name in catalog.names.items() if name.order >= head_order),
                 map(self._log.get_update_id, pinned_versions),
             ),
-            excess_bytes=used_bytes + version_size - self._limit_bytes,
+            excess_bytes=int(excess_bytes),
         )

@@ -1,25 +1,18 @@
 """Advances an origin's PinHorizon from its log, its sessions and its peers, and saves it."""
 
 import asyncio
-import contextlib
-import itertools
 import math
-import time
-from collections.abc import Awaitable, Callable
+from collections.abc import Callable
 from pathlib import Path
 
 from weightcast.archive.retention import PinHorizon
 from weightcast.archive.retention_marks import RetentionMarks, read_marks, write_marks
-from weightcast.errors import ChecksumMismatchError
-from weightcast.log.entry import LogEntry, get_version
+from weightcast.log.entry import get_version
 from weightcast.origin.content.pins.kept_versions import KeptVersions
 from weightcast.origin.content.pins.pinned_versions import PinnedVersions
 from weightcast.origin.log.service import LogService
 from weightcast.origin.messages import OriginProgress
 from weightcast.system.runtime import get_boot_seconds, read_boot_id
-
-# Gets an entry and the head. Returns the entry's Unix time, if one clock has timed both.
-TimestampReader = Callable[[LogEntry, LogEntry], Awaitable[float | None]]
 
 
 class HorizonTracker:
@@ -59,9 +52,7 @@ class HorizonTracker:
             self.horizon.merge_head_ages(progress.head_ages, get_boot_seconds())
         self.horizon.record_pins(progress.pinned_versions, get_boot_seconds())
 
-    async def load_marks(
-        self, cluster_id: str, read_timestamp: TimestampReader
-    ) -> RetentionMarks | None:
+    async def load_marks(self, cluster_id: str) -> RetentionMarks | None:
         """Return the marks that it has adopted. Only the first call reads them."""
         if self._saved_marks is not None:
             return None
@@ -70,9 +61,6 @@ class HorizonTracker:
         if marks.cluster_id != cluster_id or not marks.matches_log(get_version(head)):
             return None
         marks.restore_horizon(self.horizon, read_boot_id(), get_boot_seconds())
-        if marks.format_version == 1 and head is not None:
-            ages = await self._estimate_ages(head, read_timestamp)
-            self.horizon.merge_head_ages(ages, get_boot_seconds())
         return marks
 
     async def save_marks(self, cluster_id: str, peak_bytes: int = 0) -> None:
@@ -87,20 +75,3 @@ class HorizonTracker:
             dated_marks = marks.add_ages(self.horizon, read_boot_id(), get_boot_seconds())
             await asyncio.to_thread(write_marks, self._directory, dated_marks)
             self._saved_marks = marks
-
-    async def _estimate_ages(
-        self, head: LogEntry, read_timestamp: TimestampReader
-    ) -> list[tuple[float, int]]:
-        """Marks of format 1 have no ages, so they come from one wall clock."""
-        timestamps: list[tuple[float, int]] = []
-        versions = range(self.horizon.first_protected_version, head.version + 1)
-        for version in self._log.list_versions(versions):
-            with contextlib.suppress(ChecksumMismatchError, OSError):
-                entry = await self._log.read_entry(version)
-                if not entry.rollback_version and (seconds := await read_timestamp(entry, head)):
-                    timestamps.append((seconds, version))
-        # The first term holds after a later step of the clock, the second after a slow commit.
-        return [
-            (min(timestamps[-1][0] - seconds, time.time() - next_seconds), version)
-            for (seconds, version), (next_seconds, _) in itertools.pairwise(timestamps)
-        ]
