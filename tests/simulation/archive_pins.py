@@ -108,6 +108,16 @@ def drop_versions_under_direct_evaluation(world: World) -> None:
     world.invariants.pinned_versions.clear()
 
 
+def drop_versions_under_unreported_direct_evaluation(world: World) -> None:
+    """An open bug: the host is cut off, so nothing tells the origin of the request."""
+    cluster = world.cluster
+    fill_archive(world)
+    world.invariants.pinned_versions.add(1)
+    world.start_request(cluster.workers[0], EVALUATION_SECONDS, weight_version=1)
+    with world.injector.partition(cluster.agents[0].machine, "both", [cluster.origins[0].machine]):
+        drop_old_versions(world)
+
+
 def drop_version_after_evaluation(world: World) -> None:
     """The version stays for the grace period after the last request, and then goes."""
 
@@ -135,6 +145,9 @@ _create_storage_scenario = partial(_create_scenario, has_archive_url=True)
 ARCHIVE_PIN_SCENARIOS = {
     "unreported_evaluation": _create_scenario(restart_origin_under_unreported_evaluation),
     "direct_evaluation": _create_scenario(drop_versions_under_direct_evaluation),
+    "unreported_direct_evaluation": _create_scenario(
+        drop_versions_under_unreported_direct_evaluation
+    ),
     "storage_direct_evaluation": _create_storage_scenario(drop_versions_under_direct_evaluation),
     "ended_evaluation": _create_scenario(drop_version_after_evaluation),
     "storage_unreported_evaluation": _create_storage_scenario(

@@ -208,6 +208,24 @@ def test_an_upload_outlasts_damage_to_its_index_while_no_origin_runs(start_archi
     archive.wait_until_fetchable()
 
 
+def test_the_scrub_copies_the_only_index_of_an_earlier_releases_upload(start_archive):
+    archive = start_archive(origin_count=1)
+    archive.publish_dense()
+    archive.publish_sparse()
+    names = archive.list_objects("segments")
+    archive.kill_cluster()
+    for name in filter(lambda item: item.endswith(".index"), names):
+        archive.damage_object(name, "missing")
+    archive.restart_with_scrub_interval(0.1)
+    wait_until(lambda: archive.list_objects("segments") == names)
+
+    archive.kill_cluster()
+    for name in archive.list_objects("indexes"):
+        archive.damage_object(name, "truncated")
+    archive.origins[0].start()
+    archive.wait_until_fetchable()
+
+
 @pytest.mark.parametrize("damage", ["missing", "empty", "corrupt"])
 def test_a_direct_read_uses_the_copy_of_a_damaged_index(start_archive, damage):
     archive = start_archive(origin_count=1)

@@ -30,6 +30,7 @@ class ArchiveSpace:
         self.peak_bytes = 0  # The most that they have held or reserved within the limit.
         self.capacity_bytes = 0
         self.removed_pack_count = 0
+        self.sharing_origin_count = 1  # The cluster's origins on this file system.
         self.unlimited_writers: tuple[PackWriter, ...] = ()  # Their bytes count once they close.
         self.lock = threading.Lock()  # For changes of `used_bytes`, here and in a store.
         self._stores: dict[Path, _Store] = {}
@@ -56,7 +57,13 @@ class ArchiveSpace:
         self.peak_bytes = max(self.peak_bytes, min(peak_bytes, self._max_peak_bytes))
 
     def record_reservation(self, byte_count: int) -> None:
-        """Count the free space for the next upload in `peak_bytes`, as far as it exists."""
+        """Count the free space for the next upload in `peak_bytes`, as far as it exists.
+
+        Origins on one file system all see that space, so each may count only its share.
+        """
+        if self.sharing_origin_count > 1 and self.configured_limit_bytes is None:
+            free_bytes = self.capacity_bytes - self.used_bytes
+            byte_count = min(byte_count, free_bytes // self.sharing_origin_count)
         reserved_bytes = min(self.counted_bytes + byte_count, self.limit_bytes, self.capacity_bytes)
         self.peak_bytes = max(self.peak_bytes, reserved_bytes)
 

@@ -21,6 +21,7 @@ class OriginProgress(Struct, frozen=True):
     pinned_versions: list[int]  # By the sessions and hosts that this origin knows of.
     revoked_versions: tuple[int, ...] = ()
     registry_ballot: Ballot = Ballot()  # Of the chosen one.
+    file_system_id: str = ""  # Of its archive's directory. It is equal only on one machine.
 
 
 class ReadMembership(Struct, frozen=True):

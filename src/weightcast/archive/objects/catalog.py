@@ -95,6 +95,7 @@ class ObjectCatalog(PackCatalog):
         self._damage_lock = threading.Lock()
         self._repaired_indexes: dict[PackName, frozenset[int]] = {}
         self._restores_indexes = restores_indexes
+        self.uncopied_names: set[PackName] = set()  # Uploads whose index had no copy at a listing.
         self._unreadable_names: set[PackName] = set()
         self._read_index = lru_cache(CACHED_INDEX_COUNT)(self._download_index)
 
@@ -191,6 +192,13 @@ class ObjectCatalog(PackCatalog):
             self._replace_damaged_index(name)
         return len(content)
 
+    def write_index_copy(self, name: PackName) -> None:
+        """For a committed upload without one, such as that of an earlier release."""
+        objects = list_pack_objects(self.bucket, name)
+        if objects.names and not objects.has_index_copy and not self._is_being_removed(name):
+            self.bucket.write_object(name.index_copy_name, [self._read_index(name).content])
+        self.uncopied_names.discard(name)
+
     def store_repaired_chunk(self, name: PackName, index: int, content: memoryview) -> None:
         self.bucket.write_object(name.get_repaired_chunk_name(index), [content])
         self._repaired_indexes[name] = self._repaired_indexes.get(name, frozenset()) | {index}
@@ -228,6 +236,7 @@ class ObjectCatalog(PackCatalog):
     def forget_pack(self, name: PackName) -> None:
         for mapping in (self.stored_packs, self.damaged_indexes, self._repaired_indexes):
             mapping.pop(name, None)
+        self.uncopied_names.discard(name)
         self._select_pack(name)
 
     @contextlib.contextmanager
@@ -399,6 +408,8 @@ class ObjectCatalog(PackCatalog):
 
     def _check_segments(self, name: PackName, pack: StoredPack, objects: PackObjects) -> None:
         self._repaired_indexes[name] = objects.repaired_indexes
+        if not (name.is_full_copy or objects.has_index_copy):
+            self.uncopied_names.add(name)
         index = self._read_index(name)
         if indexes := objects.find_missing_chunks(index.read_records()):
             segment_name = name.get_segment_name(

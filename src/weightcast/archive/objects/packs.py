@@ -73,6 +73,10 @@ class PackObjects(NamedTuple):
     repaired_indexes: frozenset[int]
     names: list[str]  # Of all kinds, under the pack's `segment_prefix`.
 
+    @property
+    def has_index_copy(self) -> bool:
+        return any(name.endswith(".index") for name in self.names)
+
     def find_missing_chunks(self, records: Iterable[ChunkRecord]) -> list[int]:
         """Return the indexes of the chunks whose segment is absent or ends too early."""
         return [

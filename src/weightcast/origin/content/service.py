@@ -5,6 +5,7 @@ from functools import partial
 from pathlib import Path
 
 import msgspec
+from blake3 import blake3
 
 from weightcast.archive import messages
 from weightcast.archive.catalog import PackCatalog
@@ -32,7 +33,7 @@ from weightcast.origin.content.pins.pinned_versions import PinnedVersions
 from weightcast.origin.content.upload_announcer import UploadAnnouncer
 from weightcast.origin.log.service import LogService
 from weightcast.origin.messages import OriginProgress, ReadProgress
-from weightcast.system.runtime import get_boot_seconds
+from weightcast.system.runtime import get_boot_seconds, read_boot_id
 from weightcast.system.tasks import run_all, run_in_thread
 from weightcast.transport.connection import Connection
 from weightcast.transport.persistent import OriginConnections
@@ -65,7 +66,10 @@ class ContentService:
         self._tracker = tracker = HorizonTracker(
             log_service, pinned_versions, directory, self._progress.find_checked_version
         )
-        self._progress.on_progress = tracker.adopt_progress
+        self._space = space
+        device = f"{read_boot_id()} {directory.stat().st_dev}"
+        self._file_system_id = blake3(device.encode()).hexdigest(8)
+        self._progress.on_progress = self._adopt_progress
         announcer = UploadAnnouncer(server.router, log_service)
         parts = self.node, log_service, announcer, peers, tracker
         self._storage = StorageService(
@@ -157,6 +161,12 @@ class ContentService:
     def _catalog(self) -> PackCatalog:
         return self._require_archive().catalog
 
+    def _adopt_progress(self, progress: OriginProgress) -> None:
+        self._tracker.adopt_progress(progress)
+        origin_count = 1 + self._progress.count_peers_on(self._file_system_id)
+        # Every model reports to the one space, and a new one has heard from fewer peers.
+        self._space.sharing_origin_count = max(self._space.sharing_origin_count, origin_count)
+
     def _read_progress(self, connection: Connection, message: ReadProgress) -> OriginProgress:
         settings, horizon = self._log.settings, self._tracker.horizon
         ranges = archive.list_local_ranges() if (archive := self._find_archive()) else []
@@ -174,6 +184,7 @@ class ContentService:
             pinned_versions=sorted(self._pins.find_versions()),
             revoked_versions=self._log.revoked_versions,
             registry_ballot=self._log.registry.chosen.ballot,
+            file_system_id=self._file_system_id,
         )
 
     def _read_pins(self, connection: Connection, message: ReadPins) -> Pins:

@@ -70,6 +70,10 @@ class PeerProgress:
     def list_stored_ranges(self) -> list[tuple[int, int]]:
         return [r for items in self._replies.values() if items for r in items[-1][1].stored_ranges]
 
+    def count_peers_on(self, file_system_id: str) -> int:
+        replies = (items[-1][1] for items in self._replies.values() if items)
+        return sum(reply.file_system_id == file_system_id for reply in replies)
+
     def get_contact_seconds(self) -> float:
         """Return the boot time since which every peer has answered as an active one."""
         times = (items[-1][0] if items else -math.inf for items in self._replies.values())

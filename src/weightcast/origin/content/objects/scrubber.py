@@ -9,7 +9,7 @@ from dataclasses import dataclass
 from weightcast.archive.objects.catalog import ObjectCatalog
 from weightcast.archive.objects.packs import PackName
 from weightcast.config import MIB
-from weightcast.errors import ChecksumMismatchError, VersionUnavailableError
+from weightcast.errors import ChecksumMismatchError, InsufficientSpaceError, VersionUnavailableError
 from weightcast.origin.log.service import LogService
 from weightcast.system.idle import wait_for_poll
 from weightcast.system.tasks import run_all
@@ -95,6 +95,9 @@ class ObjectScrubber:
             with contextlib.suppress(ChecksumMismatchError, VersionUnavailableError):
                 if position is None:
                     sizes.append(await catalog.call_storage(catalog.verify_index, name))
+                    if name in catalog.uncopied_names and self._log.find_version(name.update_id):
+                        with contextlib.suppress(InsufficientSpaceError):
+                            await catalog.call_storage(catalog.write_index_copy, name)
                 else:
                     size = await catalog.call_storage(verify_chunk, position)
                     sizes.append(max(size, MIN_REQUEST_BYTES))
