@@ -15,6 +15,7 @@ from weightcast.fleet.messages import ChangeCursor
 from weightcast.origin.fleet.session_service import SessionService
 from weightcast.sessions import file as session_file
 from weightcast.sessions.messages import BlockHeader, SessionBatch, SessionBlock, SessionKind
+from weightcast.sessions.start_times import is_clock_outvoted
 from weightcast.system.runtime import get_boot_seconds
 from weightcast.system.tasks import cancel_tasks
 from weightcast.transport.router import Router
@@ -110,3 +111,38 @@ async def test_only_copy_of_a_session_survives_a_reboot_of_every_origin(tmp_path
     origins = create_origins(tmp_path, [[create_block("a")], [], []], 0, False)
     async with copy_sessions(origins):
         assert all([await origin.read_session("a") for origin in origins])
+
+
+@pytest.mark.parametrize("offset_seconds", [20_000, 10**6])
+@pytest.mark.parametrize("origin_count", [3, 5])
+async def test_one_wrong_clock_does_not_date_a_session_with_two_copies(
+    tmp_path, origin_count, offset_seconds
+):
+    disks = [[create_block("a")]] * 2 + [[]] * (origin_count - 2)
+    origins = create_origins(tmp_path, disks, offset_seconds, are_peers_running=False)
+    async with copy_sessions(origins):
+        expected_age = pytest.approx(AGE_SECONDS, abs=ERROR_SECONDS)
+        for origin in origins:
+            assert await origin.read_session("a") == (expected_age, False)
+
+
+async def test_clock_that_is_behind_revives_no_session_after_a_reboot_of_every_origin(tmp_path):
+    """The session has expired in the outage, so the other origins have removed it."""
+    origins = create_origins(tmp_path, [[create_block("a")], [], []], -(10**6), False)
+    async with copy_sessions(origins):
+        assert [await origin.read_session("a") for origin in origins] == [None] * 3
+
+
+@pytest.mark.parametrize(
+    ("peer_offsets", "expected_result"),
+    [
+        ([], None),
+        ([1.0], False),
+        ([100.0], None),
+        ([100.0, 101.0], True),
+        ([-100.0, 100.0], False),  # Otherwise two origins would discard their sessions.
+        ([4.0, 8.0], False),
+    ],
+)
+def test_only_a_majority_that_agrees_outvotes_a_clock(peer_offsets, expected_result):
+    assert is_clock_outvoted(peer_offsets, origin_count=3) is expected_result

@@ -12,13 +12,15 @@ from weightcast.archive.objects.bucket import Bucket
 from weightcast.archive.objects.log import ArchivedLog
 
 
-@mark_open_bug("only the origins that have stored a session date it")
-async def test_one_wrong_clock_does_not_date_a_session_with_two_copies(tmp_path):
-    disks = [[reboot.create_block("a")]] * 2 + [[]]
-    origins = reboot.create_origins(tmp_path, disks, 20_000, are_peers_running=False)
+@mark_open_bug("all clocks agree now, so either copy of the session may be the wrong one")
+async def test_clock_that_was_wrong_before_a_reboot_dates_no_session_with_two_copies(tmp_path):
+    block = reboot.create_block("a")
+    misdated = replace(block, header=block.header.shift_clock(-20_000))  # Saved by a late clock.
+    origins = reboot.create_origins(tmp_path, [[misdated], [block], []], 0, False)
     async with reboot.copy_sessions(origins):
         expected_age = pytest.approx(reboot.AGE_SECONDS, abs=reboot.ERROR_SECONDS)
-        assert await origins[2].read_session("a") == (expected_age, False)
+        for origin in origins:
+            assert await origin.read_session("a") == (expected_age, False)
 
 
 @mark_open_bug("a claim that may have to fence an earlier release has format 1")

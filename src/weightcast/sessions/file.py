@@ -61,6 +61,8 @@ class SessionFile:
     def __init__(self, directory: Path) -> None:
         self._path = directory / SESSION_FILE_NAME
         self.needs_rewrite = False  # The next write must have every block.
+        # The wall clock minus the boot clock, if it has dated a loaded batch of an earlier boot.
+        self.wall_offset_seconds: float | None = None
         self._boot_id = read_boot_id()
         self._database: sqlite3.Connection | None = None
         self._rows: deque[tuple[int, int]] = deque()  # The store's next sequence, and a row ID.
@@ -153,4 +155,5 @@ class SessionFile:
         elapsed_seconds = get_boot_seconds() - batch.boot_seconds
         if batch.boot_id == self._boot_id:
             return min(elapsed_seconds, 0)
+        self.wall_offset_seconds = time.time() - get_boot_seconds()
         return elapsed_seconds - max(time.time() - batch.unix_seconds, 0)

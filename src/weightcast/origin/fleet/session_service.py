@@ -3,6 +3,7 @@
 import asyncio
 import logging
 import math
+import time
 from collections.abc import Callable, Collection, Iterator, Mapping
 from contextlib import contextmanager
 from itertools import starmap
@@ -28,7 +29,7 @@ from weightcast.sessions.messages import (
     SessionClock,
     WaitForSessionChanges,
 )
-from weightcast.sessions.start_times import ReportedStartTimes
+from weightcast.sessions.start_times import ReportedStartTimes, is_clock_outvoted
 from weightcast.sessions.store import SessionStore
 from weightcast.system.idle import wait_for_poll
 from weightcast.system.runtime import get_boot_seconds, read_boot_id, wait_for_event
@@ -76,6 +77,9 @@ class SessionService:
         self._start_times = ReportedStartTimes(self._store)
         stored_blocks, _ = self._store.read_changes(ChangeCursor(), self._store.block_count)
         self._start_times.record_blocks(_DISK_SOURCE, stored_blocks if other_origins else (), 0.0)
+        # Until the peers have judged the wall clock that has dated the disk's blocks.
+        self._unchecked_offset_seconds = self._file.wall_offset_seconds if stored_blocks else None
+        self._peer_clock_offsets: dict[PersistentConnection, float] = {}  # From that clock.
         self._saved_cursor = ChangeCursor() if self._file.needs_rewrite else self._store.cursor
         self._save_error = ""
         self._refill_sequence = self._store.next_sequence  # Ends what the disk lacked at the start.
@@ -87,7 +91,10 @@ class SessionService:
         self.has_caught_up = asyncio.Event()
         self._copied_origins: dict[PersistentConnection, bool] = {}  # True if it had caught up.
         self._check_caught_up()
-        router.add(ReadSessionClock, lambda *_: SessionClock(get_boot_seconds(), read_boot_id()))
+        router.add(
+            ReadSessionClock,
+            lambda *_: SessionClock(get_boot_seconds(), read_boot_id(), time.time()),
+        )
         router.add(SessionBatch, self._handle_batch)
         router.add(ReadSessionChanges, self._read_changes, Role.PUBLISH)
         router.add(WaitForSessionChanges, self._wait_for_changes, Role.PUBLISH)
@@ -155,6 +162,8 @@ class SessionService:
 
     def _read_changes(self, _: Connection, message: ReadSessionChanges) -> SessionChanges:
         self._check_cluster_id(message.cluster_id)
+        if self._is_clock_unchecked:  # A peer would repeat its dates, which then count twice.
+            raise NotReadyError(CATCH_UP_REASON)
         blocks, cursor = self._store.read_changes(message.cursor, COPY_PAGE_SIZE)
         has_more, has_caught_up = cursor != self._store.cursor, self.has_caught_up.is_set()
         return SessionChanges(blocks, cursor, has_more, has_caught_up, get_boot_seconds())
@@ -226,6 +235,32 @@ class SessionService:
         await asyncio.to_thread(self._file.write_blocks, blocks, sequences)
         self._saved_cursor = cursor
 
+    @property
+    def _is_clock_unchecked(self) -> bool:
+        return self._unchecked_offset_seconds is not None and not self.has_caught_up.is_set()
+
+    async def _compare_wall_clock(self, origin: PersistentConnection) -> None:
+        """If the clock is outvoted, the disk counts as empty, as a minority's may be."""
+        call = (await origin.wait_connected(COPY_TIMEOUT_SECONDS)).call
+        start_seconds = get_boot_seconds()
+        clock = await call(ReadSessionClock(), SessionClock, timeout_seconds=COPY_TIMEOUT_SECONDS)
+        if (reply_seconds := get_boot_seconds()) - start_seconds > COPY_TIMEOUT_SECONDS:
+            raise NotReadyError("the process was paused while it read a peer's clock")
+        if self._unchecked_offset_seconds is None or self.has_caught_up.is_set():
+            return
+        unix_seconds, offsets = (
+            reply_seconds + self._unchecked_offset_seconds,
+            self._peer_clock_offsets,
+        )
+        offsets[origin] = 0.0 if clock.unix_seconds is None else clock.unix_seconds - unix_seconds
+        is_outvoted = is_clock_outvoted(offsets.values(), len(self._other_origins) + 1)
+        if is_outvoted:
+            logger.warning("discarding stored sessions: the wall clock differs from a majority's")
+            with self._announce_changes():
+                self._start_times.discard_source(_DISK_SOURCE)
+        if is_outvoted is not None:
+            self._unchecked_offset_seconds = None
+
     def _check_caught_up(self) -> None:
         """The log's recovery rule: enough peers to intersect every majority, or else all peers."""
         peer_count = len(self._other_origins)
@@ -252,6 +287,8 @@ class SessionService:
                     timeout_seconds = MAX_IDLE_WAIT_SECONDS + COPY_TIMEOUT_SECONDS
                     message = WaitForSessionChanges(cursor)
                     await origin.call(message, Empty, timeout_seconds=timeout_seconds)
+                elif self._is_clock_unchecked:
+                    await self._compare_wall_clock(origin)
                 has_more = True
                 while has_more:
                     changes = await self._copy_page(origin, settings.cluster_id, cursor)
