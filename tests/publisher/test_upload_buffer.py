@@ -67,16 +67,16 @@ def test_payload_that_a_receiver_rejects_is_dropped_if_it_is_corrupt(buffer):
 @pytest.mark.parametrize("is_sparse", [False, True])
 @pytest.mark.parametrize("is_slow", [False, True])
 def test_only_the_start_of_a_dense_upload_is_compressed_without_a_backlog(is_slow, is_sparse):
-    data = create_version_data({"w": bytes(16 * MIB)}, 2 * MIB, is_sparse=is_sparse)
+    data = create_version_data({"w": bytes(32 * MIB)}, 2 * MIB, is_sparse=is_sparse)
     link_speed = SimpleNamespace(is_slow=is_slow, take_sample=lambda: None)
     buffer, decisions = upload_buffer.UploadBuffer(data, link_speed, is_spooled=False), []
-    for index in range(6):
+    for index in range(14):
         decisions.append(buffer.is_limited_by_link())
         result = ChunkResult(ChunkRow(bytes(32)), Encoding.RAW, b"")
         buffer.add_chunks(range(index, index + 1), [result], 0)
         assert buffer.is_limited_by_link() == is_slow
         buffer.read_payload(index, None)
-    assert decisions == [is_slow and not is_sparse] * 4 + [False] * 2
+    assert decisions == [is_slow and not is_sparse] * 12 + [False] * 2
 
 
 class FakeSocket:

@@ -17,7 +17,8 @@ from weightcast.store.interface import FileRange, PayloadHeader
 INITIAL_BACKLOG_SIZE = 2 * MIB
 MAX_BACKLOG_SIZES = (32 * MIB, 512 * MIB)  # For a small and for a large version.
 _BACKLOG_DIVISOR = 16
-_SOCKET_BUFFERS_SIZE = 8 * MIB  # No chunk waits here until the sockets have taken about this much.
+# Until this much is sent, the backlog admits one encoder, whose chunks the sockets take at once.
+_DENSE_STARTUP_SIZE = 24 * MIB
 
 
 class UploadBuffer:
@@ -48,7 +49,7 @@ class UploadBuffer:
 
     def is_limited_by_link(self) -> bool:
         """Return whether chunks are waiting for a slow link, or a dense upload's soon will be."""
-        is_starting = not self.manifest.is_sparse and self._sent_bytes < _SOCKET_BUFFERS_SIZE
+        is_starting = not self.manifest.is_sparse and self._sent_bytes < _DENSE_STARTUP_SIZE
         return (is_starting or bool(self._unsent_lengths)) and self._link_speed.is_slow
 
     def reserve(self, length: int, timeout_seconds: float) -> bool:
