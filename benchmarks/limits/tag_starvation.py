@@ -1,7 +1,4 @@
-"""A change of a tag times out, without a fault, while other processes keep changing theirs.
-
-A proposer picks its next ballot before its backoff, so the longer it has waited, the surer the
-ballot is outdated. The control is `--process-count 1`.
+"""Checks that no change of a tag times out while other processes keep changing theirs.
 
     scripts/run-isolated python benchmarks/limits/tag_starvation.py OUTPUT_DIRECTORY
 

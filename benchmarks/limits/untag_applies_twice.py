@@ -1,8 +1,7 @@
-"""One `weightcast untag` removes a tag twice, which deletes a later, confirmed tag.
+"""Checks that one `weightcast untag` cannot remove a tag twice, and so delete a later tag.
 
 The command is cut off from the origins once its removal is visible. Another client sets the tag
-again and makes `--change-count` other changes, and the link returns. The registry remembers only
-32 proposers, so the command's next ballot repeats the removal. The control is `--change-count 10`.
+again and makes `--change-count` other changes, and the link returns.
 
     scripts/run-isolated python benchmarks/limits/untag_applies_twice.py OUTPUT_DIRECTORY
 

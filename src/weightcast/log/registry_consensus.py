@@ -4,7 +4,7 @@ from collections.abc import Callable, Collection, Iterable
 
 from msgspec.structs import replace
 
-from weightcast.errors import WeightcastError
+from weightcast.errors import OperationTimeoutError, WeightcastError
 from weightcast.log.messages import (
     AcceptRegistry,
     Ballot,
@@ -17,9 +17,16 @@ from weightcast.log.messages import (
     Vote,
 )
 from weightcast.log.registry import Registry
-from weightcast.log.rounds import Backoff, Operation, Quorum, run_round, select_granted
+from weightcast.log.rounds import (
+    Backoff,
+    Operation,
+    Quorum,
+    read_from_majority,
+    run_round,
+    select_granted,
+)
 
-RECENT_PROPOSER_COUNT = 32
+RECENT_PROPOSER_COUNT = 256  # After more changes, an unconfirmed one has an unknown outcome.
 
 RegistryChange = Callable[[Registry], Registry]
 
@@ -79,7 +86,7 @@ def read_registry(quorum: Quorum, tag_name: str = "") -> Operation[Registry]:
 
 
 class RegistryProposer:
-    """Applies `change` once. No other proposer may run with the same `proposer_id` meanwhile."""
+    """Applies `change` at most once. No other proposer may use `proposer_id` meanwhile."""
 
     def __init__(
         self, quorum: Quorum, proposer_id: str, change: RegistryChange | None = None
@@ -89,10 +96,14 @@ class RegistryProposer:
         self._proposer_id = proposer_id
         self._change = change
         self._refusal: WeightcastError | None = None  # Of `change`, in the last ballot.
+        # By each ballot that may have applied `change`: the IDs of the value that it changed.
+        self._parent_ids: dict[Ballot, frozenset[str]] = {}
 
     def update_registry(self) -> Operation[Registry]:
         """Return once a majority, and an archive URL, has the result. Raises as `change` does."""
-        while (proposal := (yield from self.run_ballot())) is None:
+        while not (proposal := (yield from self._wait_for_turn())):
+            if proposal := (yield from self.run_ballot()):
+                break
             yield Backoff("no majority of the origins accepted the change", is_contended=True)
         while not (yield from self.announce_proposal(proposal)):
             yield Backoff("no majority of the origins has stored the change")
@@ -109,9 +120,11 @@ class RegistryProposer:
         previous = max((vote.registry for vote in votes if vote.registry), key=_get_ballot)
         proposal, self._refusal = replace(previous, ballot=ballot), None
         if self._change is not None and self._proposer_id not in previous.proposer_ids:
+            self._check_not_applied(previous)
             try:
                 proposer_ids = (self._proposer_id, *previous.proposer_ids)[:RECENT_PROPOSER_COUNT]
                 proposal = RegistryProposal(ballot, self._change(previous.registry), proposer_ids)
+                self._parent_ids[ballot] = frozenset(previous.proposer_ids)
             except WeightcastError as error:  # It counts once the value that caused it is chosen.
                 self._refusal = error
         is_chosen = yield from self._request_votes(AcceptRegistry(cluster_id, proposal))
@@ -122,6 +135,36 @@ class RegistryProposer:
         request = CommitRegistry(self._quorum.cluster_id, proposal)
         votes = yield from run_round(request, Vote, self._quorum.indexes, lambda _: False)
         return self._quorum.has_majority(votes)
+
+    def _wait_for_turn(self) -> Operation[RegistryProposal | None]:
+        """Learn the highest ballot, and wait until it has ended or has outlasted a backoff.
+
+        Return a chosen value instead if it includes an earlier attempt.
+        """
+        request, origin_count = ReadRegistry(self._quorum.cluster_id), len(self._quorum.indexes)
+        while True:
+            states = yield from read_from_majority(request, RegistryState, origin_count)
+            state, known_ballot = merge_registry_states(states), self.highest_ballot
+            self.highest_ballot = max(known_ballot, state.promised)
+            if self._proposer_id in state.chosen.proposer_ids:
+                self._refusal = None
+                return state.chosen
+            if self._parent_ids and state.chosen.ballot > max(self._parent_ids):
+                self._check_not_applied(state.chosen)
+                self._parent_ids.clear()  # Every later value descends from the chosen one.
+            if state.promised <= max(state.chosen.ballot, known_ballot):
+                return None
+            yield Backoff("other changes of tags or settings are in progress", is_contended=True)
+
+    def _check_not_applied(self, value: RegistryProposal) -> None:
+        """`value` lacks this proposer's ID, which would precede every ID of its parent."""
+        if len(value.proposer_ids) >= RECENT_PROPOSER_COUNT and any(
+            ids.isdisjoint(value.proposer_ids) for ids in self._parent_ids.values()
+        ):
+            raise OperationTimeoutError(
+                f"cannot confirm the change (it may have taken effect): {RECENT_PROPOSER_COUNT} "
+                "other changes of tags or settings have followed its unconfirmed attempt"
+            )
 
     def _request_votes(self, request: PrepareRegistry | AcceptRegistry) -> Operation[list[Vote]]:
         """Return the votes of a confirmed majority, or none."""

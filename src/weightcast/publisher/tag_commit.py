@@ -10,6 +10,7 @@ from weightcast.config import ClusterConfig
 from weightcast.errors import (
     AuthenticationError,
     ConnectionFailedError,
+    OperationTimeoutError,
     VersionUnavailableError,
 )
 from weightcast.format.version_key import VersionReference
@@ -102,6 +103,8 @@ async def tag_base(config: ClusterConfig, base: VersionReference, timeout_second
     The first call refuses a base that is gone. The second restores a tag that `hold_base` has
     removed in between.
     """
+    if not timeout_seconds:
+        raise OperationTimeoutError(f"no time remains to tag base={base[:2]}")
     name = format_base_tag(config.model, base.version)
     try:
         await commit_tag(config.select_model(base.model), base.version, name, timeout_seconds)
