@@ -38,7 +38,7 @@ from weightcast.devtools.bench.probes import PROBE_PROMPT, ActivationProbes
 from weightcast.devtools.bench.throughput import SAMPLE_INTERVAL_SECONDS, find_worst_window
 
 # Before each publish: the learner builds its weights, and each probe needs a TLS handshake.
-PREPARATION_SECONDS, PREPARATION_SECONDS_PER_WORKER = 2.0, 0.004
+PREPARATION_SECONDS, PREPARATION_SECONDS_PER_WORKER = 2.0, 0.005
 PROBE_TIMEOUT_SECONDS = 45.0  # Above P4's limit.
 # An engine with one version may keep an old one for longer, and only a probe sees when that ends.
 IN_PLACE_PROBE_TIMEOUT_SECONDS = 240.0

@@ -22,6 +22,7 @@ from weightcast.system.tasks import cancel_tasks
 PROBE_PROMPT = "activation probe"
 RETRY_DELAY_SECONDS = 0.01
 RECONNECT_DELAY_SECONDS = 0.1
+MAX_CONCURRENT_DIAL_COUNT = 256  # Thousands of simultaneous TLS handshakes would all time out.
 
 
 class ProbeResult(NamedTuple):
@@ -61,6 +62,7 @@ class ActivationProbes:
         self._config = config
         self._api_key = config.require_secret("api_key")
         self._version = version
+        self._dial_permits = asyncio.Semaphore(MAX_CONCURRENT_DIAL_COUNT)
         self._attempted = {worker: asyncio.Event() for worker in workers}
         self._seeds = {worker: version * len(workers) + i for i, worker in enumerate(workers)}
         self._tasks: dict[str, asyncio.Task[_ReplyCollector]] = {}
@@ -100,7 +102,7 @@ class ActivationProbes:
         ssl_context = self._config.tls.client_context if self._config.tls else None
         while True:
             try:
-                async with asyncio.timeout(CONNECT_TIMEOUT_SECONDS):
+                async with self._dial_permits, asyncio.timeout(CONNECT_TIMEOUT_SECONDS):
                     transport, collector = await loop.create_connection(
                         _ReplyCollector, *parse_address(worker), ssl=ssl_context
                     )
