@@ -18,6 +18,8 @@ from weightcast.system import control_group
 from weightcast.system.tasks import cancel_tasks
 from weightcast.versions.link import EngineLoad
 
+pytestmark = pytest.mark.usefixtures("batch_states")
+
 IDLE_SHARES = [1.0, 0.5, 0.0, 1.0]  # Of each core. Half of it is I/O wait.
 OWN_CORE_COUNT = 0.125
 GROUP_CORE_COUNT = 1.25  # In use, of a quota of 1.5.
@@ -38,6 +40,13 @@ GROUP_FILES = {
         "job/cpuacct.usage": f"{int(used_seconds * 1e9)}\n",
     },
 }
+
+
+@pytest.fixture
+def batch_states(monkeypatch):
+    """The arguments of `set_batch_scheduling`."""
+    monkeypatch.setattr(cpu_load, "set_batch_scheduling", (states := []).append)
+    return states
 
 
 @pytest.fixture
@@ -177,6 +186,40 @@ async def test_all_load_counts_while_one_worker_is_always_runnable(measure_rates
 async def test_only_the_workers_part_of_a_shared_quota_counts(measure_rates):
     rates = await measure_rates([{0, 3}] * 2, "version 2", engine_loads=[EngineLoad(0.15, 0.05)])
     assert rates == [pytest.approx(compute_spare_rate(1.5, 0.2))]
+
+
+@pytest.mark.parametrize(
+    ("affinity", "engine_loads", "is_batch_expected"),
+    [
+        ({0, 3}, [None], False),
+        ({0, 1, 2, 3}, [EngineLoad(0.02, 0.02)], False),
+        ({0, 1, 2, 3}, [EngineLoad(0.9, 0.1)], True),
+        ({0, 1, 2, 3}, [None], True),
+        ({0}, [EngineLoad(0.01, 0.01)], True),
+        ({0, 3}, [], True),
+    ],
+    ids=["idle host", "idle worker", "busy worker", "unknown", "one core", "no worker"],
+)
+async def test_priority_is_normal_only_beside_light_inference_on_several_cores(
+    measure_rates, batch_states, affinity, engine_loads, is_batch_expected
+):
+    await measure_rates([affinity] * 2, engine_loads=engine_loads)
+    assert batch_states == [True, is_batch_expected]
+
+
+def test_batch_scheduling_changes_for_running_and_new_threads():
+    program = """import os
+from concurrent.futures import ThreadPoolExecutor
+from weightcast.system.tasks import lower_thread_priority, set_batch_scheduling
+def start_pool():
+    return ThreadPoolExecutor(1, initializer=lower_thread_priority, initargs=[0])
+lower_thread_priority(0)
+(pool := start_pool()).submit(int).result()
+for is_enabled, expected in [(False, os.SCHED_OTHER), (True, os.SCHED_BATCH)]:
+    set_batch_scheduling(is_enabled)
+    policies = [item.submit(os.sched_getscheduler, 0).result() for item in (pool, start_pool())]
+    assert [os.sched_getscheduler(0), *policies] == [expected] * 3"""
+    subprocess.run([sys.executable, "-c", program], check=True, timeout=120)
 
 
 async def test_load_is_ignored_on_a_host_without_inference(measure_rates):

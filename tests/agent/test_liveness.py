@@ -20,6 +20,7 @@ async def test_metrics_answer_while_stored_versions_are_verified(start_cluster, 
     is_opening, stop, address = asyncio.Event(), asyncio.Event(), agent.address
     monkeypatch.setattr(Host, "open", open_slowly)
     monkeypatch.setattr("weightcast.agent.process.lower_thread_priority", lambda niceness: None)
+    monkeypatch.setattr("weightcast.agent.cpu_load.set_batch_scheduling", lambda is_enabled: None)
     task = asyncio.create_task(
         serve_agent(cluster.config, address, address, agent.data_directory, 3, "", stop)
     )

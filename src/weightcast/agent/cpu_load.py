@@ -14,8 +14,9 @@ from pathlib import Path
 from typing import NamedTuple
 
 from weightcast.broadcast.pacer import Pacer
-from weightcast.broadcast.state.pacing import MIN_SPARE_SHARE, compute_spare_rate
+from weightcast.broadcast.state.pacing import MIN_SPARE_SHARE, compute_spare_rate, is_load_light
 from weightcast.system.control_group import read_cpu_quotas
+from weightcast.system.tasks import set_batch_scheduling
 from weightcast.versions.link import EngineLoad
 
 SAMPLE_SECONDS = 0.25
@@ -94,7 +95,7 @@ async def monitor_cpu_load(
     previous_seconds, previous_cpu_seconds, is_saturated = 0.0, 0.0, False
     while True:
         now_seconds, cpu_seconds = time.monotonic(), time.process_time()
-        budgets = list(read_cpu_budgets(now_seconds))
+        budgets, is_light = list(read_cpu_budgets(now_seconds)), False
         if not (engine_loads := list_engine_loads()):
             is_saturated = False
             pacer.set_spare_rate(math.inf, is_saturated=False)
@@ -114,5 +115,8 @@ async def monitor_cpu_load(
             )
             is_saturated = rate <= MIN_SPARE_SHARE * core_count
             pacer.set_spare_rate(rate, is_saturated=is_saturated)
+            is_light = is_load_light(core_count, rate)
+        pacer.is_inference_light = is_light
+        set_batch_scheduling(not is_light)
         previous, previous_seconds, previous_cpu_seconds = budgets, now_seconds, cpu_seconds
         await asyncio.sleep(SAMPLE_SECONDS)

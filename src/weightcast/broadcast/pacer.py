@@ -40,6 +40,7 @@ class Pacer:
 
     def __init__(self) -> None:
         self.is_saturated = False  # Inference leaves no more than the minimum spare rate.
+        self.is_inference_light = False  # By `is_load_light`.
         self.is_overdue = False  # An update has passed its deadline.
         self.deadline_seconds = math.inf  # Of the update that has last reported, until it ends.
         self.pause_end_seconds = 0.0  # Of `wait_for_budget`; infinite during a pause.
@@ -52,6 +53,11 @@ class Pacer:
         self._paused_thread_count = 0
         self._thread_state = _ThreadState()
         self._rate_increased = threading.Condition(threading.Lock())
+
+    @property
+    def has_normal_priority(self) -> bool:
+        """Whether streams run at niceness 0."""
+        return self.is_overdue or self.is_inference_light
 
     def set_spare_rate(self, rate: float, *, is_saturated: bool) -> None:
         self._is_sample_ignored = self._ignorable_count > 0 and rate < self._spare_rate < math.inf

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import logging
 import os
+import threading
 from collections.abc import Callable, Coroutine, Iterable, Iterator
 from concurrent.futures import Executor
 from typing import Any, TypeVar
@@ -13,6 +14,8 @@ logger = logging.getLogger(__name__)
 ResultT = TypeVar("ResultT")
 
 WRITE_STALL_SECONDS = 30.0
+
+_scheduling_policy = os.SCHED_BATCH
 
 
 @contextlib.contextmanager
@@ -26,10 +29,25 @@ def detect_write_stall(on_stall: Callable[[], object]) -> Iterator[None]:
 
 
 def lower_thread_priority(niceness: int) -> None:
-    """Reduce the calling thread's CPU share, and keep it from preempting others when it wakes."""
+    """Reduce the calling thread's CPU share, and apply the policy of `set_batch_scheduling`."""
     with contextlib.suppress(OSError):  # A sandbox may forbid it.
         os.nice(niceness)  # On Linux, both calls affect this thread only.
-        os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))
+        policy = None
+        while policy != _scheduling_policy:  # Another thread may change it meanwhile.
+            os.sched_setscheduler(0, policy := _scheduling_policy, os.sched_param(0))
+
+
+def set_batch_scheduling(is_enabled: bool) -> None:
+    """Set whether the process's threads, when they wake, wait for others instead of preempting.
+
+    That protects inference, but a thread that is woken for the GIL then delays all the others.
+    """
+    global _scheduling_policy
+    if (policy := os.SCHED_BATCH if is_enabled else os.SCHED_OTHER) != _scheduling_policy:
+        _scheduling_policy = policy
+        for thread in threading.enumerate():
+            with contextlib.suppress(OSError):  # It has ended, or a sandbox forbids it.
+                os.sched_setscheduler(thread.native_id or 0, policy, os.sched_param(0))
 
 
 def create_logged_task(operation: Coroutine[Any, Any, ResultT]) -> asyncio.Task[ResultT]:

@@ -15,6 +15,7 @@ MIN_SPARE_SHARE = 0.03
 # Inference keeps this multiple of its recent CPU time. It may need more than it got, and
 # inference that waits between its steps leaves idle time however much the agent delays it.
 LOAD_MARGIN_MULTIPLE = 1.5
+MAX_LIGHT_LOAD_CORE_COUNT = 0.5  # With that margin. No thread of such inference is always runnable.
 MAX_UPDATE_SECONDS = 20.0  # From the commit. The rest of P4's 30 s is for the engine's load.
 MAX_PACED_LAG = MAX_VERSION_LAG - 0.5  # In publish intervals: 1.5 before a refusal under P5.
 DEADLINE_MARGIN_SECONDS = 1.0  # Absorbs an underestimate, which would otherwise end in a burst.
@@ -35,6 +36,15 @@ MIN_RAMP_SHARE = 0.2
 def compute_spare_rate(core_count: float, load_share: float) -> float:
     """`load_share` is the part of `core_count` that inference has recently needed."""
     return core_count * max(MIN_SPARE_SHARE, 1 - LOAD_MARGIN_MULTIPLE * load_share)
+
+
+def is_load_light(core_count: float, spare_rate: float) -> bool:
+    """Return whether the agent's threads may run at normal priority.
+
+    At a low one, its streams wait behind its own decoders, and cores stay idle. A single core has
+    no such loss, and there every wake-up would preempt inference.
+    """
+    return core_count >= 2 and core_count - spare_rate <= MAX_LIGHT_LOAD_CORE_COUNT
 
 
 def compute_ramp_share(update_age_seconds: float) -> float:
