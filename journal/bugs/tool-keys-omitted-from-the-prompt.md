@@ -6,6 +6,6 @@
 
 **Cause.** Both servers render their own model of a tool, which has only the declared fields. The check of nested keys did not cover `tools`.
 
-**Fix.** It does. As elsewhere, a key with the value `null` or `false` is accepted.
+**Fix.** On SGLang it does, and [vLLM renders those keys](vllm-refused-transformers-tools.md). As elsewhere, a key with the value `null` or `false` is accepted.
 
 **Test.** `test_tool_keys_that_the_server_omits_from_the_prompt_are_refused`.

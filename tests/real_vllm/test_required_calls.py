@@ -10,11 +10,13 @@ from tests.support.required_calls import TOOL_TEMPLATE, check_required_calls
 from tests.support.vllm_fleet import VLLM_ARGUMENTS, VLLM_COMMAND, open_vllm_fleet
 from weightcast.engines.vllm_plugin.protocol import PLUGIN_ARGUMENTS
 
+FULL_TOOLS_TEMPLATE = "{% if prints_tools and tools %}{{ tools | tojson }}{% endif %}"
+
 
 @pytest.mark.timeout(560)
 async def test_required_calls_follow_the_format_of_the_template(tmp_path):
     learner = Learner(tmp_path, transformers.LlamaConfig(**SETTINGS))
-    (tmp_path / "chat_template.jinja").write_text(TOOL_TEMPLATE)
+    (tmp_path / "chat_template.jinja").write_text(TOOL_TEMPLATE + FULL_TOOLS_TEMPLATE)
     async with open_vllm_fleet() as fleet:
         arguments = ("--model={directory}", "--served-model-name={name}", "--uds={socket}")
         command = [*VLLM_COMMAND, *VLLM_ARGUMENTS, *PLUGIN_ARGUMENTS, *arguments]
@@ -22,3 +24,15 @@ async def test_required_calls_follow_the_format_of_the_template(tmp_path):
         await fleet.serve_directory(learner.save_step(0))
         tokenizer = transformers.AutoTokenizer.from_pretrained(tmp_path)
         await check_required_calls(fleet.api, tokenizer.decode)
+
+        function = {"name": "f", "return": {"type": "integer"}}  # As from `get_json_schema`.
+        chat = {"tools": [{"type": "function", "function": function}]}
+        messages = [{"role": "user", "content": "q"}]
+        arguments = {"instruction": "<tool_call>", "prints_tools": True}
+        body = {"messages": messages, "chat_template_kwargs": arguments, **chat}
+        body |= {"max_tokens": 1, "return_token_ids": True}
+        status, response = await fleet.api.call("POST", "/v1/chat/completions", json=body)
+        assert status == 200, response
+        assert response["prompt_token_ids"] == tokenizer.apply_chat_template(
+            messages, add_generation_prompt=True, return_dict=False, **chat, **arguments
+        )

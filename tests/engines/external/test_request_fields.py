@@ -184,20 +184,39 @@ async def test_tools_need_a_chat_template_that_renders_them_in_a_known_format(se
         assert sink.outcome == expected_outcome
 
 
-@pytest.mark.parametrize("api_type", [VllmApi, SglangApi])
-def test_tool_keys_that_the_server_omits_from_the_prompt_are_refused(api_type):
+def test_tool_keys_that_the_server_omits_from_the_prompt_are_refused():
     def parse_tool(function_keys, tool_keys):
         schema = {"type": "object", "x-any": 1}
         function = {"name": "f", "description": "d", "parameters": schema, "strict": True}
         tool = {"type": "function", "function": function | function_keys} | tool_keys
         request = GenerationRequest("", 1, parameters={"messages": QUESTION, "tools": [tool]})
-        return parse_request(request, api_type(mock.Mock(socket_path="/unused")), {})
+        return parse_request(request, SglangApi(mock.Mock(socket_path="/unused")), {})
 
     assert parse_tool({}, {"cache_control": {"type": "ephemeral"}}).chat["tools"]
     with pytest.raises(InvalidRequestError, match=r"'tools\.function\.return'"):
         parse_tool({"return": {"type": "string"}}, {})
     with pytest.raises(InvalidRequestError, match=r"'tools\.examples'"):
         parse_tool({}, {"examples": ["f()"]})
+
+
+@pytest.mark.parametrize(
+    "tool",
+    [
+        {"type": "function", "function": {"name": "f", "return": {"type": "string"}}},
+        {"type": "function", "function": {"name": "f"}, "examples": ["f()"]},
+    ],
+)
+async def test_template_of_vllm_gets_the_tool_keys_that_the_server_drops(tool):
+    client = mock.Mock(socket_path="/unused")
+    client.post = mock.AsyncMock(side_effect=[mock.Mock(tokens=[1, 2]), mock.Mock(tokens=[2])])
+    api, arguments = VllmApi(client), {"enable_thinking": False}
+    fields = {"messages": QUESTION, "tools": [tool], "chat_template_kwargs": arguments}
+    chat = parse_request(GenerationRequest("", 1, parameters=fields), api, {}).chat
+    assert await api.tokenize_chat(chat) == [1, 2]
+    assert [call.args[1]["chat_template_kwargs"] for call in client.post.call_args_list] == [
+        {"enable_thinking": False, "tools": [tool]},
+        {"enable_thinking": False},  # The prompt without tools, for comparison.
+    ]
 
 
 async def test_format_of_calls_is_that_of_the_template_and_not_of_a_message(server, executor):

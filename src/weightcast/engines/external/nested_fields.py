@@ -14,7 +14,7 @@ RESPONSE_FORMAT_KEYS: dict[str, Collection[str]] = {
     "response_format.json_schema": ("description", "name", "schema", "strict"),
     "response_format.structures": ("begin", "end", "schema"),
 }
-# vLLM and SGLang omit the other keys from the prompt. `cache_control` is a hint for a cache.
+# vLLM and SGLang drop the other keys of a tool. `cache_control` is a hint for a cache.
 TOOL_KEYS: dict[str, Collection[str]] = {
     "tools": ("cache_control", "defer_loading", "function", "type"),
     "tools.function": ("defer_loading", "description", "name", "parameters", "strict"),

@@ -10,7 +10,11 @@ import numpy
 
 from weightcast.engines.chat import decode_tool_arguments
 from weightcast.engines.external.client import ServerError
-from weightcast.engines.external.nested_fields import RESPONSE_FORMAT_KEYS, TOOL_KEYS
+from weightcast.engines.external.nested_fields import (
+    RESPONSE_FORMAT_KEYS,
+    TOOL_KEYS,
+    find_unapplied_keys,
+)
 from weightcast.engines.external.server_api import (
     ReloadableServerApi,
     ServerApi,
@@ -87,7 +91,7 @@ class VllmApi(ReloadableServerApi):
         "spaces_between_special_tokens",
         "stop_token_ids",
     }
-    nested_keys = (RESPONSE_FORMAT_KEYS | TOOL_KEYS) | {
+    nested_keys = RESPONSE_FORMAT_KEYS | {
         "repetition_detection": ("max_pattern_size", "min_count", "min_pattern_size"),
         # vLLM declares `disable_any_whitespace` and others too, but reads only its own settings.
         "structured_outputs": (
@@ -113,6 +117,13 @@ class VllmApi(ReloadableServerApi):
                         "the `arguments` of `tool_calls` must be JSON objects"
                     )
         return super().adapt_chat(chat, ends_with_reply)
+
+    async def apply_chat_template(self, chat: dict[str, Any]) -> list[int]:
+        if any(find_unapplied_keys("tools", chat.get("tools"), TOOL_KEYS)):
+            # This variable replaces the server's copy of `tools`, which lacks those keys.
+            arguments = {"tools": chat["tools"]} | chat.get("chat_template_kwargs", {})
+            chat = chat | {"chat_template_kwargs": arguments}
+        return await super().apply_chat_template(chat)
 
     def create_stop_fields(
         self, stop_texts: list[str], parameters: dict[str, Any]
