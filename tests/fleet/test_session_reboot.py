@@ -133,6 +133,19 @@ async def test_clock_that_is_behind_revives_no_session_after_a_reboot_of_every_o
         assert [await origin.read_session("a") for origin in origins] == [None] * 3
 
 
+async def test_clocks_that_are_corrected_after_the_start_lose_no_session(tmp_path):
+    """Each of the two holders would be outvoted by the other's corrected clock."""
+    origins, block = [RebootedOrigin() for _ in range(3)], create_block("a")
+    for index, offset_seconds in enumerate([-100, 100, 0]):
+        peers = [peer for peer in origins if peer is not origins[index]]
+        blocks = [block] if offset_seconds else []
+        origins[index].load_disk(tmp_path / str(index), peers, blocks, offset_seconds)
+    async with copy_sessions(origins):
+        expected_age = pytest.approx(AGE_SECONDS, abs=ERROR_SECONDS)
+        for origin in origins:
+            assert await origin.read_session("a") == (expected_age, False)
+
+
 @pytest.mark.parametrize(
     ("peer_offsets", "expected_result"),
     [

@@ -79,6 +79,9 @@ class SessionService:
         self._start_times.record_blocks(_DISK_SOURCE, stored_blocks if other_origins else (), 0.0)
         # Until the peers have judged the wall clock that has dated the disk's blocks.
         self._unchecked_offset_seconds = self._file.wall_offset_seconds if stored_blocks else None
+        self._start_offset_seconds = self._file.wall_offset_seconds or (
+            time.time() - get_boot_seconds()
+        )
         self._peer_clock_offsets: dict[PersistentConnection, float] = {}  # From that clock.
         self._saved_cursor = ChangeCursor() if self._file.needs_rewrite else self._store.cursor
         self._save_error = ""
@@ -91,10 +94,7 @@ class SessionService:
         self.has_caught_up = asyncio.Event()
         self._copied_origins: dict[PersistentConnection, bool] = {}  # True if it had caught up.
         self._check_caught_up()
-        router.add(
-            ReadSessionClock,
-            lambda *_: SessionClock(get_boot_seconds(), read_boot_id(), time.time()),
-        )
+        router.add(ReadSessionClock, self._read_clock)
         router.add(SessionBatch, self._handle_batch)
         router.add(ReadSessionChanges, self._read_changes, Role.PUBLISH)
         router.add(WaitForSessionChanges, self._wait_for_changes, Role.PUBLISH)
@@ -159,6 +159,16 @@ class SessionService:
         self._senders.add(connection)
         interval_seconds = len(self._senders) / MAX_BATCHES_PER_SECOND
         self._interval_seconds = max(self._interval_seconds, interval_seconds)
+
+    def _read_clock(self, _: Connection, message: ReadSessionClock) -> SessionClock:
+        """Ignore steps of the wall clock until this origin has every session.
+
+        All origins then judge the same clocks, so at most a minority discards its sessions.
+        """
+        boot_seconds = get_boot_seconds()
+        unstepped_seconds = boot_seconds + self._start_offset_seconds
+        unix_seconds = time.time() if self.has_caught_up.is_set() else unstepped_seconds
+        return SessionClock(boot_seconds, read_boot_id(), unix_seconds)
 
     def _read_changes(self, _: Connection, message: ReadSessionChanges) -> SessionChanges:
         self._check_cluster_id(message.cluster_id)
