@@ -3,10 +3,13 @@
 import errno
 import fcntl
 import os
+import subprocess
+import sys
 from unittest.mock import Mock
 
 import pytest
 
+from tests.support.cluster import wait_until
 from weightcast.archive import fetch
 from weightcast.errors import OperationTimeoutError
 
@@ -36,3 +39,23 @@ async def test_fetches_exclude_each_other_without_flock(tmp_path, monkeypatch, e
                     pass
             fetch._check_output_directory(tmp_path, overwrite=False)
         assert not list(tmp_path.iterdir())
+
+
+KILLED_HOLDER_SCRIPT = """
+import contextlib, errno, os, pathlib, signal, sys
+from unittest.mock import Mock
+from weightcast.archive import fetch
+
+fetch.fcntl = Mock(LOCK_EX=2, LOCK_NB=4, flock=Mock(side_effect=OSError(errno.ENOSYS, "flock")))
+with contextlib.ExitStack() as stack:
+    assert fetch._try_locking(directory := pathlib.Path(sys.argv[1]), stack)
+    assert (directory / fetch.EXCLUSIVE_FILE_NAME).exists()
+    os.kill(os.getpid(), signal.SIGKILL)
+"""
+
+
+def test_killed_fetch_releases_its_lock_without_flock(tmp_path):
+    (directory := tmp_path / "step[1]").mkdir()
+    result = subprocess.run([sys.executable, "-c", KILLED_HOLDER_SCRIPT, directory], check=False)
+    assert result.returncode == -9
+    wait_until(lambda: not (directory / fetch.EXCLUSIVE_FILE_NAME).exists())

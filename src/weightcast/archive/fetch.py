@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import errno
 import fcntl
+import glob
 import os
 import stat
 import time
@@ -23,7 +24,7 @@ from weightcast.log.registry import LATEST_VERSION_NAME
 from weightcast.system.directories import sync_directory, sync_file
 from weightcast.system.mapped_file import MappedFile, close_files
 from weightcast.system.parallel import get_thread_pool
-from weightcast.system.reaper import create_temporary_directory
+from weightcast.system.reaper import Reaper, create_temporary_directory
 from weightcast.system.tasks import run_in_thread
 
 LOCK_TIMEOUT_SECONDS = 600.0  # The holder writes a whole version to the disk.
@@ -95,10 +96,23 @@ def _is_current_file(descriptor: int, path: Path) -> bool:
     return False
 
 
+def _try_creating_exclusively(path: Path, stack: contextlib.ExitStack) -> bool:
+    """The file is removed when `stack` closes, or when a signal ends this process."""
+    if path.exists():  # Saves a process at each retry.
+        return False
+    reaper = stack.enter_context(contextlib.closing(Reaper()))
+    try:
+        path.touch(exist_ok=False)
+    except FileExistsError:
+        return False
+    reaper.register_resource("glob", glob.escape(str(path.absolute())))
+    return True
+
+
 def _try_locking(directory: Path, stack: contextlib.ExitStack) -> bool:
     """Lock a temporary file, because the caller may hold a lock on `directory` itself.
 
-    Without flock, the lock is a file's exclusive creation, which outlasts a killed holder.
+    Without flock, the lock is a file's exclusive creation, which outlasts a crash of the machine.
     """
     path = directory / LOCK_FILE_NAME
     descriptor = os.open(path, os.O_RDONLY | os.O_CREAT | os.O_NOFOLLOW, 0o666)
@@ -109,13 +123,9 @@ def _try_locking(directory: Path, stack: contextlib.ExitStack) -> bool:
         return False
     except OSError:
         stack.callback(path.unlink, missing_ok=True)
-        try:
-            (path := directory / EXCLUSIVE_FILE_NAME).touch(exist_ok=False)
-        except FileExistsError:
-            return False
-    else:
-        if not _is_current_file(descriptor, path):
-            return False
+        return _try_creating_exclusively(directory / EXCLUSIVE_FILE_NAME, stack)
+    if not _is_current_file(descriptor, path):
+        return False
     stack.callback(path.unlink, missing_ok=True)
     return True
 
