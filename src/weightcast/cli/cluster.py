@@ -124,7 +124,7 @@ def start_cluster(
         log_directory=log_directory,
     )
     for signal_number in get_stop_signals():
-        signal.signal(signal_number, lambda *_: sys.exit(0))
+        signal.signal(signal_number, _exit_once)
     with LocalCluster(spec) as cluster, contextlib.ExitStack() as stack:
         if archive_url:  # The next cluster waits for the hosts in the last heartbeats.
             stack.callback(_stop_servers, cluster.workers, cluster.agents, cluster.origins)
@@ -151,6 +151,13 @@ def start_cluster(
             for process in [process for process in running if not process.is_running]:
                 running.remove(process)
                 print(describe_exit(process), file=sys.stderr)
+
+
+def _exit_once(*_: object) -> None:
+    """A further signal would kill the origins before they have recorded their stop."""
+    for signal_number in (signal.SIGTERM, signal.SIGINT, signal.SIGHUP):
+        signal.signal(signal_number, signal.SIG_IGN)
+    sys.exit(0)
 
 
 def _stop_servers(*groups: "list[ServerProcess]") -> None:
