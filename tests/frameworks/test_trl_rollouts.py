@@ -18,7 +18,7 @@ from datasets import Dataset
 from trl import AsyncGRPOConfig
 from trl.trainer.async_grpo_trainer import AsyncRolloutLoop, Rollout, TurnRecord
 
-from weightcast import ConfigurationError
+from weightcast import ConfigurationError, RequestAbortedError
 from weightcast.frameworks import trl_rollouts
 
 GROUP_SIZE = 2
@@ -236,6 +236,31 @@ async def test_abort_in_a_rollouts_own_task_or_a_retry_drops_no_other_group(loop
     tasks = []
     assert await loop.run_group(0, run_other_group) == SAMPLES
     assert tasks[0].result() == (SAMPLES if has_task else [])
+
+
+@pytest.mark.parametrize("prompt", [ABORTED_PROMPT, REFUSED_PROMPT])
+async def test_one_error_in_a_task_does_not_fail_the_run_however_many_groups_run(loop, prompt):
+    async def catch_error_of_task():
+        with contextlib.suppress(Exception):
+            await asyncio.create_task(loop.generate_one_turn(prompt))
+        return []
+
+    async def run_one_rollout(group_id):
+        create_turns = mock.AsyncMock(return_value=[])
+        await asyncio.create_task(
+            loop._generate_and_score_environment(create_turns, [], group_id, None)
+        )
+
+    group_ids = range(1, 30)  # Each waits for its last rollout.
+    for group_id in group_ids:
+        await run_one_rollout(group_id)
+    assert await loop.run_group(0, catch_error_of_task) == []
+    for group_id in group_ids:
+        await run_one_rollout(group_id)
+        assert await loop._score_group(SimpleNamespace(group_id=group_id)) == []
+    with pytest.raises((RequestAbortedError, aiohttp.ClientError)):  # Groups keep failing.
+        for group_id in range(30, 60):
+            await loop.run_group(group_id, catch_error_of_task)
 
 
 @pytest.mark.xfail(

@@ -53,6 +53,8 @@ class _Group:
     sampled_tokens: set[tuple[int, float]] = field(default_factory=set)  # See `_identify_tokens`.
     # The requests that an outage has failed, until a retry succeeds: by `id` of the kept payload.
     failed_requests: dict[int, tuple[object, Exception]] = field(default_factory=dict)
+    # Likewise, the failed and aborted requests of other groups' tasks, which may serve this group.
+    shared_failures: dict[int, tuple[object, Exception]] = field(default_factory=dict)
 
 
 _current_group: ContextVar[_Group | None] = ContextVar("current_group", default=None)
@@ -155,7 +157,8 @@ class WeightcastRolloutLoop(AsyncRolloutLoop):  # type: ignore[misc]
     async def _score_group(self, group: Any) -> Any:
         self._raise_fatal_error()
         state = self._groups.pop(group.group_id)
-        error = state.abort or next((item for _, item in state.failed_requests.values()), None)
+        own_error = state.abort or next((item for _, item in state.failed_requests.values()), None)
+        error = own_error or next((item for _, item in state.shared_failures.values()), None)
         self._push_metrics({"weightcast/aborted_group_count": float(error is not None)})
         if error is None:
             self._consecutive_abort_count = 0
@@ -166,7 +169,7 @@ class WeightcastRolloutLoop(AsyncRolloutLoop):  # type: ignore[misc]
             return samples
         # Its finished rollouts are the short ones, so training on them would bias the policy.
         logger.warning("dropping a group: group_id=%d error=%r", group.group_id, str(error))
-        self._consecutive_abort_count += 1
+        self._consecutive_abort_count += own_error is not None
         # One fault can abort every group that is in flight.
         concurrent_count = self.config.max_concurrent_rollouts // self.config.num_generations
         if self._consecutive_abort_count > concurrent_count + MAX_CONSECUTIVE_ABORTED_GROUPS:
@@ -190,16 +193,16 @@ class WeightcastRolloutLoop(AsyncRolloutLoop):  # type: ignore[misc]
         try:
             response = await send_with_retries()
         except RequestAbortedError as error:
-            for affected_group in self._list_affected_groups(self._get_running_group()):
-                affected_group.abort = error
+            self._get_running_group().abort = error
+            self._share_failure(group, payload, error)
             raise
         except (aiohttp.ClientError, OSError) as error:
             status = error.status if isinstance(error, aiohttp.ClientResponseError) else 0
             if status // 100 == 4:  # A rollout may handle an invalid request, such as a long one.
                 self._clear_failure(payload)
             else:
-                for affected_group in self._list_affected_groups(group):
-                    affected_group.failed_requests[id(payload)] = payload, error
+                group.failed_requests[id(payload)] = payload, error
+                self._share_failure(group, payload, error)
             raise
         self._clear_failure(payload)
         group.sampled_tokens.update(_iterate_sampled_tokens(response))
@@ -208,18 +211,21 @@ class WeightcastRolloutLoop(AsyncRolloutLoop):  # type: ignore[misc]
                 file.write(json.dumps({"request": payload, "response": response}) + "\n")
         return response
 
-    def _list_affected_groups(self, group: _Group) -> list[_Group]:
-        """Return the groups that the current task may sample for, in the context of `group`.
+    def _share_failure(self, group: _Group, payload: dict[str, Any], error: Exception) -> None:
+        """Mark the groups that the current task may sample for, in the context of `group`.
 
         A task that a rollout has started keeps that context, whichever group it then serves.
         """
         if asyncio.current_task() in group.rollout_tasks:
-            return [group]
-        return [group, *(item for item in self._groups.values() if item.remaining_rollout_count)]
+            return
+        for running_group in self._groups.values():
+            if running_group.remaining_rollout_count:
+                running_group.shared_failures[id(payload)] = payload, error
 
     def _clear_failure(self, payload: dict[str, Any]) -> None:
         for group in self._groups.values():
             group.failed_requests.pop(id(payload), None)
+            group.shared_failures.pop(id(payload), None)
 
     def _get_running_group(self) -> _Group:
         if (group := _current_group.get()) is None:
