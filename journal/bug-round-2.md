@@ -22,7 +22,7 @@ Four scripts had to be ported, because an interface had changed or their trigger
 
 ## First submission: the testers' finds
 
-Three testers ran for about an hour on code that only its authors had checked. They reported 30 finds, of which 27 differ. None was on a list.
+Three testers ran for about an hour on code that only its authors had checked. They reported 30 finds, of which 28 differ. None was on a list.
 
 | Part | Fixed | Open |
 |---|---|---|
