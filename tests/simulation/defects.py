@@ -470,7 +470,7 @@ SIMULATED_DEFECTS = {
     ),
     # Broadcast and staging.
     "outpaced_host_never_finishes": SimulatedDefect(
-        "outpaced_host",
+        "outpaced_host_on_slower_link",
         "P4",
         [
             Defect(

@@ -595,8 +595,14 @@ def outpace_host(
 
 @add_schedule("outpaced_host", lease_seconds=1.0, model_bytes=600 * KIB)
 def outpace_slow_host(world: World) -> None:
-    """Each chunk takes so long that the download looks stalled when the next version commits."""
+    """A raw chunk takes so long that the download looks stalled when the next version commits."""
     outpace_host(world, interval_seconds=0.5, bytes_per_second=200e3, timeout_seconds=15.0)
+
+
+@add_schedule("outpaced_host_on_slower_link", lease_seconds=1.0, model_bytes=600 * KIB)
+def outpace_slower_host(world: World) -> None:
+    """Even a compressed chunk takes that long."""
+    outpace_host(world, interval_seconds=0.5, bytes_per_second=150e3, timeout_seconds=15.0)
 
 
 @add_schedule("outpaced_host_at_short_intervals", lease_seconds=1.0, model_bytes=600 * KIB)

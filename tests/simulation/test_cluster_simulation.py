@@ -17,6 +17,7 @@ COMMAND_TIMEOUT_SECONDS = 290
 SHARD_COUNT = 6
 SCHEDULES = sorted(
     {
+        "outpaced_host",
         "outpaced_host_at_short_intervals",
         "replica_campaign",
         "replica_with_restarted_leader",
