@@ -7,7 +7,7 @@ One entry per design decision: the problem, the options with their numbers, the 
 |---|---|
 | Publishing | [The publisher](publisher.md), [its inputs](publisher-inputs.md), [casting](cast.md), [the order of watched checkpoints](checkpoint-order.md), [comparing schemas](loaded-schema.md), [failed publishes](publish-failures.md), [framework adapters](framework-adapters.md), [the delta codec](delta-codec.md), [the sparse path](sparse-path.md), [the linear proof](linear-proof.md), [a checksum for GPUs](gpu-checksum.md), [a learner on a device](device-learner.md), [quantizing on publish](quantization.md) |
 | Origins | [The manifest log](manifest-log.md), [leases](leases.md), [declared restores](declared-restore.md), [who owns an archive](archive-claims.md), [the archive's pins](archive-pins.md), [control over versions](version-control.md), [the archive and the audit](archive.md), [the archive on existing storage](object-archive.md), [proving a delta's base](base-proof.md), [catching up](catching-up.md), [the control plane at 10,000 hosts](control-plane-scale.md), [its limits](limits-hosts.md), [long histories](long-histories.md), [sessions](sessions.md) |
-| Transfer | [The data path](data-path.md), [its results](data-path-results.md), [late chunks](late-chunks.md), [dense updates at the disk's rate](dense-path.md), [two dense regressions](dense-speed.md), [partitions and seeding](partitions.md), [pacing](pacing.md), [a host's share of an update](host-path.md), [where its time goes](update-profile.md), [explaining it to users](explain.md); of 0.1: [broadcast](broadcast.md), [large models](large-models.md) |
+| Transfer | [The data path](data-path.md), [its results](data-path-results.md), [late chunks](late-chunks.md), [dense updates at the disk's rate](dense-path.md), [two dense regressions](dense-speed.md), [partitions and seeding](partitions.md), [pacing](pacing.md), [its signal](pacing-signal.md), [a host's share of an update](host-path.md), [where its time goes](update-profile.md), [explaining it to users](explain.md); of 0.1: [broadcast](broadcast.md), [large models](large-models.md) |
 | Hosts | [Slots and pins](slots-and-pins.md), [retiring old versions](retirement.md), [the version store](version-store.md), [host integrity](host-integrity.md), [outages](outages.md), [containers and networks](containers-and-networks.md) |
 | Serving | [The gateway](gateway.md), [its limits](limits-requests.md), [replicas](replicas.md), [P3 across their leaders](replica-version-order.md), [the allocator](allocator.md), [the worker's state machine](worker-state-machine.md), [state after vLLM's load](state-after-the-load.md), [requests that crash servers](requests-that-crash-servers.md), [affinity](affinity.md), [request fields](request-fields.md), [exact recomputation](exact-recomputation.md), [loading into transformers](transformers-loading.md), [external servers](external-engines.md), [workers that hold one version](one-version-workers.md), [checking them](external-engine-checks.md), [the vLLM plugin](vllm-plugin.md), [the patcher](engine-patcher.md), [traced layouts](traced-layouts.md), [the SGLang plugin](sglang-plugin.md), [an engine across hosts](engine-across-hosts.md), [routed experts and required calls](training-fields.md), [auditing by logprobs](logprob-audit.md) |
 | Models | [On origins](named-models.md), [at their limits](limits-models.md), [on hosts](models-on-hosts.md), [adapters](adapters.md), [adapters in engines](adapter-engines.md), [tags and settings](tags-and-settings.md), [users' own engines](own-engines.md) |

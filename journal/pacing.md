@@ -12,7 +12,7 @@ Threads use the spare CPU time or, if that is too little, the even rate that end
 - **Each thread is charged its own previous step.** Threads then resume one by one, and there is no deficit to forgive.
 - **The publish interval counts only once commits overtake a host.** With a learner that waits for the fleet, a short sparse
   update would otherwise give the next dense one a short deadline.
-- **Other processes keep 1.5 times their use.** Steal time and constant counters are not load, and a host without workers is not paced.
+- **Other processes keep 1.5 times their use,** unless [the workers report less](pacing-signal.md). Steal time and constant counters are not load, and a host without workers is not paced.
 - **Slots are allocated in steps,** by the download or from unused budget. At 8.7 GB, version 3 had waited 36 s for a slot. Now, on two
   eight-core hosts of one machine with 2-29% steal time, versions 2 to 5 took 2.8, 4.7, 4.6 and 4.2 s, of which 1.4-2.3 s was the commit.
 

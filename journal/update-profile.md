@@ -86,5 +86,5 @@ A Xeon virtual machine with Linux 7.3 instead of 6.18 did not show that: 0.28 s 
 ## What stands in the way
 
 1. The second hash: 0.6 s and 0.5 CPU-seconds per GB. It is the only check of a digest that trusts no host. Hashing once while blocked, and `trust_hosts`, [were measured](linear-proof.md#blocking-or-latency).
-2. The host's scheduling policy: about 0.3 s. The next step is `SCHED_BATCH` only while the host is saturated, with `benchmarks/consecutive_updates.py` as the check.
+2. The host's scheduling policy: about 0.3 s. It has since been [removed beside light inference](pacing-signal.md#the-threads-priority).
 3. The learner's GIL: a window releases it eight times to encode and hash, which leaves a third of the cores idle for 0.9 s.
