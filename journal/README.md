@@ -5,7 +5,7 @@ One entry per design decision: the problem, the options with their numbers, the 
 
 | Area | Entries |
 |---|---|
-| Publishing | [The publisher](publisher.md), [its inputs](publisher-inputs.md), [casting](cast.md), [the order of watched checkpoints](checkpoint-order.md), [comparing schemas](loaded-schema.md), [failed publishes](publish-failures.md), [framework adapters](framework-adapters.md), [the delta codec](delta-codec.md), [the sparse path](sparse-path.md), [the linear proof](linear-proof.md), [a checksum for GPUs](gpu-checksum.md), [a learner on a device](device-learner.md), [quantizing on publish](quantization.md) |
+| Publishing | [The publisher](publisher.md), [its inputs](publisher-inputs.md), [casting](cast.md), [the order of watched checkpoints](checkpoint-order.md), [comparing schemas](loaded-schema.md), [failed publishes](publish-failures.md), [framework adapters](framework-adapters.md), [the delta codec](delta-codec.md), [the sparse path](sparse-path.md), [the linear proof](linear-proof.md), [fewer instructions for a sparse update](sparse-speed.md), [a checksum for GPUs](gpu-checksum.md), [a learner on a device](device-learner.md), [quantizing on publish](quantization.md) |
 | Origins | [The manifest log](manifest-log.md), [leases](leases.md), [declared restores](declared-restore.md), [who owns an archive](archive-claims.md), [the archive's pins](archive-pins.md), [control over versions](version-control.md), [the archive and the audit](archive.md), [the archive on existing storage](object-archive.md), [proving a delta's base](base-proof.md), [catching up](catching-up.md), [the control plane at 10,000 hosts](control-plane-scale.md), [its limits](limits-hosts.md), [long histories](long-histories.md), [sessions](sessions.md) |
 | Transfer | [The data path](data-path.md), [its results](data-path-results.md), [late chunks](late-chunks.md), [dense updates at the disk's rate](dense-path.md), [two dense regressions](dense-speed.md), [partitions and seeding](partitions.md), [pacing](pacing.md), [its signal](pacing-signal.md), [a host's share of an update](host-path.md), [where its time goes](update-profile.md), [explaining it to users](explain.md); of 0.1: [broadcast](broadcast.md), [large models](large-models.md) |
 | Hosts | [Slots and pins](slots-and-pins.md), [retiring old versions](retirement.md), [the version store](version-store.md), [host integrity](host-integrity.md), [outages](outages.md), [containers and networks](containers-and-networks.md) |
