@@ -146,6 +146,18 @@ async def test_clocks_that_are_corrected_after_the_start_lose_no_session(tmp_pat
             assert await origin.read_session("a") == (expected_age, False)
 
 
+async def test_clocks_that_have_been_corrected_outvote_no_clock(tmp_path):
+    """Two origins have removed the session at their start, so the third has its only copy."""
+    origins, block = [RebootedOrigin() for _ in range(3)], create_block("a")
+    for index, offset_seconds in enumerate([10**6, 10**6, 0]):
+        peers = [peer for peer in origins if peer is not origins[index]]
+        origins[index].load_disk(tmp_path / str(index), peers, [block], offset_seconds)
+    async with copy_sessions(origins):
+        expected_age = pytest.approx(AGE_SECONDS, abs=ERROR_SECONDS)
+        for origin in origins:
+            assert await origin.read_session("a") == (expected_age, False)
+
+
 @pytest.mark.parametrize(
     ("peer_offsets", "expected_result"),
     [

@@ -56,7 +56,7 @@ class ReadSessionClock(msgspec.Struct, frozen=True):
 class SessionClock(msgspec.Struct, frozen=True):
     boot_seconds: float
     boot_id: str = ""
-    unix_seconds: float | None = None  # None from an earlier release.
+    unix_seconds: float | None = None  # None after a step, or from an earlier release.
 
 
 class SessionBatch(msgspec.Struct, frozen=True, array_like=True):

@@ -29,7 +29,11 @@ from weightcast.sessions.messages import (
     SessionClock,
     WaitForSessionChanges,
 )
-from weightcast.sessions.start_times import ReportedStartTimes, is_clock_outvoted
+from weightcast.sessions.start_times import (
+    MAX_COPY_ERROR_SECONDS,
+    ReportedStartTimes,
+    is_clock_outvoted,
+)
 from weightcast.sessions.store import SessionStore
 from weightcast.system.idle import wait_for_poll
 from weightcast.system.runtime import get_boot_seconds, read_boot_id, wait_for_event
@@ -164,11 +168,15 @@ class SessionService:
         """Ignore steps of the wall clock until this origin has every session.
 
         All origins then judge the same clocks, so at most a minority discards its sessions.
+        After a large step, the clock as of the start is no evidence, and none is reported.
         """
-        boot_seconds = get_boot_seconds()
+        boot_seconds, unix_seconds = get_boot_seconds(), time.time()
+        if self.has_caught_up.is_set():
+            return SessionClock(boot_seconds, read_boot_id(), unix_seconds)
         unstepped_seconds = boot_seconds + self._start_offset_seconds
-        unix_seconds = time.time() if self.has_caught_up.is_set() else unstepped_seconds
-        return SessionClock(boot_seconds, read_boot_id(), unix_seconds)
+        has_stepped = abs(unix_seconds - unstepped_seconds) > MAX_COPY_ERROR_SECONDS
+        reported_seconds = None if has_stepped else unstepped_seconds
+        return SessionClock(boot_seconds, read_boot_id(), reported_seconds)
 
     def _read_changes(self, _: Connection, message: ReadSessionChanges) -> SessionChanges:
         self._check_cluster_id(message.cluster_id)
