@@ -11,6 +11,6 @@ One entry per design decision: the problem, the options with their numbers, the 
 | Hosts | [Slots and pins](slots-and-pins.md), [retiring old versions](retirement.md), [the version store](version-store.md), [host integrity](host-integrity.md), [outages](outages.md), [containers and networks](containers-and-networks.md) |
 | Serving | [The gateway](gateway.md), [its limits](limits-requests.md), [replicas](replicas.md), [P3 across their leaders](replica-version-order.md), [the allocator](allocator.md), [the worker's state machine](worker-state-machine.md), [state after vLLM's load](state-after-the-load.md), [requests that crash servers](requests-that-crash-servers.md), [affinity](affinity.md), [request fields](request-fields.md), [exact recomputation](exact-recomputation.md), [loading into transformers](transformers-loading.md), [external servers](external-engines.md), [workers that hold one version](one-version-workers.md), [checking them](external-engine-checks.md), [the vLLM plugin](vllm-plugin.md), [the patcher](engine-patcher.md), [traced layouts](traced-layouts.md), [the SGLang plugin](sglang-plugin.md), [an engine across hosts](engine-across-hosts.md), [routed experts and required calls](training-fields.md), [auditing by logprobs](logprob-audit.md) |
 | Models | [On origins](named-models.md), [at their limits](limits-models.md), [on hosts](models-on-hosts.md), [adapters](adapters.md), [adapters in engines](adapter-engines.md), [tags and settings](tags-and-settings.md), [users' own engines](own-engines.md) |
-| Evidence | [The 140 GB runs](real-size-run.md), [three regions](three-regions.md), [runs of release 0.1](runs-of-release-0.1.md), [runs](runs-before-0.2.md), [fixes](fixes-before-0.2.md) and [detailed rules](mechanisms-of-0.2.md) before 0.2.0, [benchmark method](benchmark-method.md), [fault testing](fault-testing.md), [loosened tests](loosened-tests.md), [remaining faults](remaining-faults.md), [open bugs of the archive and the watcher](open-storage-and-watcher-bugs.md), [simulating a whole cluster](simulation.md), [simulating the storage](storage-simulation.md), [clear text](clear-text.md), [testing that nodes catch up](convergence.md), [restarts that stopped service](restarts.md), [long runs](soak.md), [projection](projection.md), [operating a cluster](operations.md), [real schedulers](schedulers.md), [commands and CI](commands-and-ci.md) |
+| Evidence | [The 140 GB runs](real-size-run.md), [three regions](three-regions.md), [1,000 hosts](full-fleet.md), [runs of release 0.1](runs-of-release-0.1.md), [runs](runs-before-0.2.md), [fixes](fixes-before-0.2.md) and [detailed rules](mechanisms-of-0.2.md) before 0.2.0, [benchmark method](benchmark-method.md), [fault testing](fault-testing.md), [loosened tests](loosened-tests.md), [remaining faults](remaining-faults.md), [open bugs of the archive and the watcher](open-storage-and-watcher-bugs.md), [simulating a whole cluster](simulation.md), [simulating the storage](storage-simulation.md), [clear text](clear-text.md), [testing that nodes catch up](convergence.md), [restarts that stopped service](restarts.md), [long runs](soak.md), [projection](projection.md), [operating a cluster](operations.md), [real schedulers](schedulers.md), [commands and CI](commands-and-ci.md) |
 | The second bug round | [Its list](bug-round-2.md), [landing behind a reliable CI](landing-0.2.md), [verdicts on earlier bugs](verdicts-on-earlier-bugs.md), [the manual's new promises](promises-of-0.2.md) |
 | Release 0.2.0 | [Its targets](targets-of-0.2.md), [its figures](release-0.2-figures.md), [the promise check](promise-check.md), [the upgrade check](upgrade-check.md), [the design review](design-review.md), [the manual](manual.md), [details](guide-details-of-0.2.md) and [runs](guide-runs-before-0.2.md) cut from its guides, [earlier figures](performance-before-0.2.md) |

@@ -46,8 +46,52 @@ What held, at the commit before the fixes: 36,942 requests and 282,735 recompute
 | A corrupt `tokenizer_config.json` in the head blocked every new publisher | A tester of the fix | Fixed |
 | Five origins with the default limit fill a disk that they share, if it holds fewer than about 45 versions | A tester of the fix | Open. The reservation that causes it closes a loss, so it stays. An in-process test also failed without the reservation, so there is no expected failure |
 
+## After the first submission's freeze
+
+The upgrade check passed for all four releases. Two of ten promise campaigns failed, both on timeouts: a known one of rollbacks, and adapter publishes on storage (`storage-models`, `--seed 918664`).
+The second failed again in [the tests of many models](limits-models.md). Contention for the base's tags would explain it, but that is not established.
+
+## Second submission: speed and limits
+
+| Target | Result | Met |
+|---|---|---|
+| [Sparse 8.7 GB](sparse-speed.md) within twice the prototype | 2.14 s, from 2.61: 1.4-1.9 times the prototype's nearest cases, on other machines of one type, and about 3 times its best | In part |
+| Twice the speed of ModelExpress's codec | 0.95-1.5 times | No |
+| The second BLAKE3 off the critical path | 16% cheaper with AVX2, and still on it | No |
+| [From the commit to a token](pacing-signal.md) | 0.01 s, from 0.30, at 4.4 GB | Yes |
+| [Dense: blocked for 0.09 s per GiB](dense-speed.md) | 0.056 s, from 0.15, at 1 GiB; not for a first publish; 8 GiB not run | In part |
+| Dense 256 MiB to 32 hosts under 1.9 s | 1.90, 2.22 and 2.41 s, from 2.39-2.67 | No |
+| [1,000 hosts](full-fleet.md) within twice the limit | Dense about twice; sparse about seven times | Dense only |
+| P4 at 1,000 hosts, with faults | 16 s at most; no violation | Yes |
+| Worst second 85% | Misses: 84% saturated, 84% with one-version engines, 80-83% on a contended machine, 66% after a partition | No |
+
+Three testers raised [hosts](limits-hosts.md), [requests and sessions](limits-requests.md), and [models and the publish rate](limits-models.md), and made 12 finds.
+
+| State | Finds |
+|---|---|
+| Fixed | A change of a tag applied twice; a change of a tag starved; a wrong error for an adapter's timeout |
+| Not reached | Redials and TLS handshakes keep a restarted origin from recovering, with 10,000 hosts or many adapters (two finds); an origin's last descriptors; `status` of a failing fleet; a busy loop's links; a session's model name; 50,000 new sessions; the adapters' limit on tags; a planner's traceback |
+
+The known losses and wrong answers got these verdicts. [The reasons for the archive's and the watcher's](open-storage-and-watcher-bugs.md) are separate.
+
+| State | Bugs |
+|---|---|
+| Fixed | TLS closes; servers' settings; tools' keys; llama.cpp's penalties and grammars; verl's cast; `/health`; the lowest archive limit; a damaged head; fetches without `flock`; full and shared disks; ages at an upgrade; an early index |
+| Narrowed | TRL's shared tasks; superseded origins; wrong clocks |
+| Tried without success | verl's mixed trajectories; damage to a base and a delta; the watcher's four cases |
+| Not reached | A direct evaluation; a fleet token's holder; damage to an external server's copy; damage on every origin; an undeclared restore |
+
+Four more testers checked the changes. The speed changes had no regression. The fixes had nine:
+
+| Regression | State |
+|---|---|
+| One abort ended a TRL run; vLLM refused `get_json_schema`'s tools; corrected clocks ended every session (twice); a killed fetch blocked the next; two Ctrl-Cs made the next `cluster up` refuse | Fixed. Nobody checked the second fix of the clocks |
+| A majority of wrong clocks ends sessions; adapter mode refuses a base that another transformers has saved; one Ctrl-C during a start makes the next refuse | Open. The old bugs were worse: they needed one wrong clock, served another model, and served stale versions |
+
 ## Leads
 
+- Read only: `commit_tag` decides whether to finish a move from its last attempt, although an earlier one may be chosen. A move could then succeed without moving the tag.
+- An origin's `/health` is 200 before any host has reconnected, so a rolling restart of a large fleet can leave hosts without a majority.
 - A single one-version worker that takes turns gave 8 of 20 new requests a retryable 503, without a fault.
 - An evaluation of an unloadable version was silent for 135 s under faults, once.
 - DeepSeek-V3 on vLLM's CPU build differs from transformers by 0.04 to 0.07, already at version 1.

@@ -67,6 +67,21 @@ Where the time goes, in the three later updates of the fifth row:
 - The delays probably come from the shared cores: the 32 agents use 18 of them. With the streams at normal priority, the way takes 0.28-0.34 s, and the workers lose up to half of their throughput. The machine was not profiled.
 - Three hosts on the shared machine take 1.55-1.57 s. An agent's 0.69 CPU-seconds there are 0.21 for decoding, 0.09 and 0.07 for hashing the content and the payload, 0.07 for reading, 0.06 for sending, 0.05 for the event loop, and 0.15 for other steps per chunk.
 
+### The final code
+
+`3e538482` alternated three times with `af33b121` on 32 cores, with the manual's first command. Each figure is a run's median of three updates. "Wait" is the seconds for which the virtual CPUs waited for the physical ones.
+
+| Code | Wait | Dense | Its worst second | Random bits | Sparse | Blocked, dense |
+|---|---|---|---|---|---|---|
+| Old | 179 | 2.67 | 67% | 3.17 | 0.48 | 0.114 |
+| New | 98 | 2.41 | 80% | 2.57 | 0.48 | 0.044 |
+| Old | 45 | 2.39 | 85% | 2.55 | 0.50 | 0.101 |
+| New | 81 | 2.22 | 83% | 2.49 | 0.47 | 0.038 |
+| Old | 72 | 2.52 | 83% | 2.59 | 0.52 | 0.119 |
+| New | 4 | 1.90 | 91% | 2.49 | 0.40 | 0.036 |
+
+Only the last run was undisturbed. It reaches 1.9 s, but one run does not show that the target is met.
+
 ### Each change
 
 The scaled fleet has 20 hosts at 250 Mbit/s, 128 MiB in chunks of 1 MiB, and no pacing. Its limit is 2.9 s, and 0.42 s for the trees.
