@@ -81,7 +81,7 @@ The known losses and wrong answers got these verdicts. [The reasons for the arch
 | Tried without success | verl's mixed trajectories; damage to a base and a delta; the watcher's four cases |
 | Not reached | A direct evaluation; a fleet token's holder; damage to an external server's copy; damage on every origin; an undeclared restore |
 
-Four more testers checked the changes. The speed changes had no regression. The fixes had nine:
+Four more testers checked the changes. The speed changes had no regression, and one older bug in the moves of tags was found by reading, and fixed. The fixes had nine:
 
 | Regression | State |
 |---|---|
@@ -90,7 +90,6 @@ Four more testers checked the changes. The speed changes had no regression. The 
 
 ## Leads
 
-- Read only: `commit_tag` decides whether to finish a move from its last attempt, although an earlier one may be chosen. A move could then succeed without moving the tag.
 - An origin's `/health` is 200 before any host has reconnected, so a rolling restart of a large fleet can leave hosts without a majority.
 - A single one-version worker that takes turns gave 8 of 20 new requests a retryable 503, without a fault.
 - An evaluation of an unloadable version was silent for 135 s under faults, once.

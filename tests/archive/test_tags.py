@@ -13,6 +13,8 @@ from tests.support.cluster import wait_until
 from tests.support.restore import back_up_origin, restore_cluster
 from weightcast.archive.retention import PIN_REPORT_LIFETIME_SECONDS
 from weightcast.config import MIB
+from weightcast.log.client import LogClient
+from weightcast.log.registry import Registry
 from weightcast.publisher.tag_commit import hold_upload
 
 MAX_PIN_SECONDS = 0.5
@@ -215,6 +217,24 @@ def test_tag_moves_in_a_model_with_the_most_tags(start_cluster, monkeypatch):
     assert weightcast.list_tags() == {"best": 2}
     with pytest.raises(weightcast.LimitExceededError, match="already has 1 tags"):
         weightcast.tag_version(2, "new", move=True)
+
+
+def test_tag_moves_if_an_earlier_attempt_than_the_last_is_chosen(start_cluster, monkeypatch):
+    start_origins(start_cluster, None)
+    publish_versions([1, 2])
+    weightcast.tag_version(1, "best")
+    update_registry, lost_values = LogClient.update_registry, [Registry()]
+
+    async def update_with_lost_attempt(self, change, timeout_seconds):
+        registry = await update_registry(self, change, timeout_seconds)
+        if lost_values:
+            change(lost_values.pop())  # A concurrent `untag` that is never chosen.
+        return registry
+
+    monkeypatch.setattr(LogClient, "update_registry", update_with_lost_attempt)
+    weightcast.tag_version(2, "best", move=True)
+
+    assert weightcast.list_tags() == {"best": 2}
 
 
 @pytest.mark.parametrize("has_url", [False, True])

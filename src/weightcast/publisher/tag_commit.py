@@ -84,7 +84,9 @@ async def commit_tag(
         await hold_upload(origins, entry, head_version + 1, request)
         if entry.base is not None:
             await tag_base(config, entry.base, request.remaining_seconds)
-        await log.update_registry(add_tag, request.remaining_seconds)
+        registry = await log.update_registry(add_tag, request.remaining_seconds)
+        if temporary_name in dict(registry.tags):  # The chosen attempt may not be the last one.
+            added_name = temporary_name
         try:
             await hold_upload(origins, entry, head_version + 1, request)
         except VersionUnavailableError:
