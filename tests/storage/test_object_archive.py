@@ -1,5 +1,6 @@
 """A cluster whose archive is on a real S3 server, or in a shared directory."""
 
+import contextlib
 import json
 import shutil
 import time
@@ -207,7 +208,12 @@ def test_an_unchanged_file_does_not_chain_dense_versions(start_archive, tmp_path
     for seed in range(2):
         words = np.random.default_rng(seed).integers(0, 1 << 16, MIB, np.uint16)
         archive.publish({"w": words}, extra_files=extra_files)
-    assert archive.read_chain_length(archive.origins[0], 2) == 1
+
+    def read_chain_length():
+        with contextlib.suppress(VersionUnavailableError):  # Only a majority may have it.
+            return archive.read_chain_length(archive.origins[0], 2)
+
+    assert wait_until(read_chain_length) == 1
 
 
 @pytest.mark.parametrize("archive_url", ["file"], indirect=True)
