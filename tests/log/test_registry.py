@@ -100,9 +100,10 @@ async def test_tags_outlast_the_replacement_of_every_origin(tmp_path):
 async def test_origins_decide_a_change_whose_proposer_has_stopped(tmp_path):
     async with run_log_origins(tmp_path) as origins:
         proposal = messages.RegistryProposal(messages.Ballot(0, 1, "a"), Registry((("best", 7),)))
-        for origin in list(origins.connect())[:2]:
-            request = messages.AcceptRegistry("cluster", proposal)
-            await origin.call(request, messages.Vote, timeout_seconds=60)
+        request = messages.AcceptRegistry("cluster", proposal)
+        # Without an `await`: a repair between the two votes could decide against the proposal.
+        votes = [origins.services[index]._replica.handle_request(request) for index in (0, 1)]
+        assert [vote.outcome for vote in votes] == [messages.Outcome.GRANTED] * 2
 
         registry = await LogClient(origins.connect()).read_registry(timeout_seconds=60)
 

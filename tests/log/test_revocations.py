@@ -28,7 +28,6 @@ from weightcast.log.messages import (
     Prepare,
     Proposal,
     RevokeVersion,
-    Vote,
 )
 from weightcast.publisher.revocation import commit_revocation
 from weightcast.versions.admission import (
@@ -74,21 +73,18 @@ async def test_rollback_that_may_be_chosen_before_the_revocation_is_completed(tm
         appender = await Appender(origins).take_over()
         await appender.append_until(2)
         entry = replace(create_entry(appender.head, "rollback"), rollback_version=1)
-        accept = Accept("cluster", Proposal(Ballot(1, 1, "proposer"), entry), appender.head)
+        proposal = Proposal(Ballot(appender.epoch, 1, "proposer"), entry)
+        accept = Accept("cluster", proposal, appender.head)
         await wait_until_async(
             lambda: all(s.head == appender.head for s in origins.services.values())
         )
-        connections = origins.connect()
-        for origin in connections:
-            await origin.wait_connected(60)
+        await origins.stop_origin(2)  # Every majority now includes the origin that accepts it.
 
-        calls = [(0, accept), *((i, RevokeVersion("cluster", 1, False)) for i in range(3))]
-        votes = await asyncio.gather(
-            *(connections[i].call(request, Vote, timeout_seconds=60) for i, request in calls)
-        )
+        # Without an `await`: a repair could decide the entry, or spread the revocation, in between.
+        calls = [(0, accept), *((i, RevokeVersion("cluster", 1, False)) for i in range(2))]
+        votes = [origins.services[i]._replica.handle_request(request) for i, request in calls]
 
-        assert votes[0].outcome is Outcome.GRANTED
-        await origins.stop_origin(2)  # Every majority now includes the origin that accepted it.
+        assert [vote.outcome for vote in votes] == [Outcome.GRANTED] * 3
         assert await appender.client.read_head() == entry
 
 
