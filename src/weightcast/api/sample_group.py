@@ -151,6 +151,8 @@ class SampleGroup:
         """
         if not self.request.is_chat and self.request.sample_count == 1:
             return []
+        for sample in self._samples:
+            sample.release_batches()  # The caller counts the events, which no abort frees.
         return [sample.formatter.format_opening_event() for sample in self._samples]
 
     @property

@@ -37,7 +37,7 @@ from weightcast.api.responses import (
 from weightcast.api.resume_token import derive_signing_key
 from weightcast.api.sample_group import SampleGroup
 from weightcast.api.trajectory import Trajectory
-from weightcast.config import ClusterConfig
+from weightcast.config import KIB, ClusterConfig
 from weightcast.engines.fields import refuse_fields
 from weightcast.errors import (
     GenerationError,
@@ -59,7 +59,9 @@ SHUTDOWN_TIMEOUT_SECONDS = 2.0
 # A closing TLS transport discards its unsent response after this long, although the client reads.
 # StallMonitor resets the connections that make no progress.
 TLS_SHUTDOWN_TIMEOUT_SECONDS = 86400.0
-_RESPONSE_COPY_COUNT = 2  # The encoded bytes, and their copy in the transport.
+_RESPONSE_COPY_COUNT = 2  # The encoded bytes, and their copy while they are joined.
+# A TLS transport passes one write of any size to its TCP transport without pausing the writer.
+MAX_WRITE_BYTES = 64 * KIB
 
 Handler = Callable[[web.Request], Awaitable[web.StreamResponse]]
 
@@ -192,6 +194,7 @@ class ApiServer:
                 return await handler(request)
             except GenerationError as error:
                 self.outcome_counts[error.code] += 1
+                error.__traceback__ = None  # Its frames refer to the request, which holds `error`.
                 return _create_error_response(error)
             finally:
                 self._stall_monitor.end_request(request)
@@ -315,6 +318,7 @@ class ApiServer:
         group.trajectories[0].on_first_token = lambda: add_duration(time.monotonic() - start_time)
         account.on_discard = group.discard_outputs
         for trajectory in group.trajectories:
+            trajectory.add_input_bytes = account.add_input_bytes
             trajectory.add_output_bytes = account.add_output_bytes
         self._active_groups.add(group)
         self._stall_monitor.track_output(http_request)
@@ -324,8 +328,9 @@ class ApiServer:
                     lambda trajectory: backend.start_generation(trajectory, headers),
                     lambda trajectory: backend.start_generation(trajectory, {}),
                 )
-                response = await _create_response(group)
-            self.outcome_counts[await _write_response(http_request, response, group, account)] += 1
+                response, body = await _create_response(group)
+            outcome = await _write_response(http_request, response, body, group, account)
+            self.outcome_counts[outcome] += 1
             return response
         except asyncio.CancelledError:
             self.outcome_counts["cancelled"] += 1
@@ -349,28 +354,39 @@ def _prevent_repeat(http_request: web.Request, group: SampleGroup, timeout_secon
         group.fail(RequestAbortedError(message, "client_timeout"))
 
 
-async def _create_response(group: SampleGroup) -> web.StreamResponse:
+async def _create_response(group: SampleGroup) -> tuple[web.StreamResponse, bytes]:
+    """A large body is returned separately: an idle connection retains its last response."""
     if group.request.is_streamed:
         # The headers wait for the first token, so that an earlier error gets its own status.
         await group.wait_for_first_token()
         headers = {"Content-Type": "text/event-stream; charset=utf-8", "Cache-Control": "no-cache"}
-        return web.StreamResponse(headers=headers)
+        return web.StreamResponse(headers=headers), b""
     if group.request.max_tokens:
-        return create_json_response(await group.read_response())
-    (trajectory,) = group.trajectories
-    await trajectory.read_all()
-    return create_json_response(format_tokenization(trajectory))
+        body = _encode_json(await group.read_response())
+    else:
+        (trajectory,) = group.trajectories
+        await trajectory.read_all()
+        body = _encode_json(format_tokenization(trajectory))
+    if len(body) <= MAX_WRITE_BYTES:  # It shares a write with the headers.
+        return web.Response(body=body, content_type="application/json"), b""
+    headers = {"Content-Type": "application/json", "Content-Length": str(len(body))}
+    return web.StreamResponse(headers=headers), body
 
 
 async def _write_response(
     http_request: web.Request,
     response: web.StreamResponse,
+    body: bytes,
     group: SampleGroup,
     account: MemoryAccount,
 ) -> str:
     """Return the outcome. Until then the request counts toward the drain and the memory limit."""
-    outcome, ending = "finished", b""
+    outcome, ending = "finished", body
     account.set_response_bytes(_RESPONSE_COPY_COUNT * (response.content_length or 0))
+    if group.request.is_streamed and http_request.version < (1, 1):
+        response.force_close()  # Without chunks, only the end of the connection ends the body.
+    if (transport := http_request.transport) is not None and not transport.is_closing():
+        transport.set_write_buffer_limits(MAX_WRITE_BYTES)  # With TLS, the default is 512 KiB.
     try:
         await response.prepare(http_request)
         if group.request.is_streamed:
@@ -378,6 +394,10 @@ async def _write_response(
                 ending = await _write_events(response, group, account)
             except GenerationError as error:
                 outcome, ending = error.code, _encode_event(format_error(error))
+                error.__traceback__ = None  # As in `add_route`.
+        if len(ending) > MAX_WRITE_BYTES:
+            await _write_slices(response, ending)
+            ending = b""
         await response.write_eof(ending)
     except ConnectionError:
         if http_request.transport is not None:
@@ -386,14 +406,20 @@ async def _write_response(
     return outcome
 
 
+async def _write_slices(response: web.StreamResponse, data: bytes) -> None:
+    """Each slice is a copy, because a view in the transport would retain all of `data`."""
+    for offset in range(0, len(data), MAX_WRITE_BYTES):
+        await response.write(data[offset : offset + MAX_WRITE_BYTES])
+
+
 async def _write_events(
     response: web.StreamResponse, group: SampleGroup, account: MemoryAccount
 ) -> bytes:
     """Return the last events instead of writing them, so that they share a write with the end."""
     data = b"".join(map(_encode_event, group.format_opening_events()))
+    account.set_response_bytes(_RESPONSE_COPY_COUNT * len(data))
     while group.has_more_events:
-        if data:
-            await response.write(data)
+        await _write_slices(response, data)
         data = await _encode_next_event(group)
         account.set_response_bytes(_RESPONSE_COPY_COUNT * len(data))
     return data

@@ -146,6 +146,7 @@ class Trajectory:
         self.token_ids = array("I", request.resume.token_ids if request.resume else ())
         self.is_done = False
         self.on_first_token: Callable[[], None] | None = None
+        self.add_input_bytes: Callable[[int], None] = lambda byte_count: None
         self.add_output_bytes: Callable[[int], None] = lambda byte_count: None
         self._rendered_prompt: _RenderedPrompt | None = None
         self._finish_reason: str | None = None
@@ -298,13 +299,14 @@ class Trajectory:
 
     def fail(self, error: GenerationError) -> None:
         if not self.is_done:
-            self.is_done, self._error = True, error
+            # The producer's frames would form a cycle, which retains the prompt until a collection.
+            self.is_done, self._error = True, error.with_traceback(None)
             self._signal.notify()
 
     def discard_output(self, error: GenerationError) -> None:
         """Drop the unread tokens, even of a finished output. The reader gets `error` instead."""
         self._unread.clear()
-        self._routed_experts = b""
+        self._routed_experts, self.prompt_details = b"", None
         self.is_done, self._error = True, self._error or error
         self._signal.notify()
 
