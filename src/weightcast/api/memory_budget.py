@@ -17,6 +17,7 @@ from weightcast.system.available_memory import read_available_memory_bytes
 
 MIN_DEFAULT_LIMIT_BYTES = 256 * MIB
 ADMISSION_FRACTION = 0.75  # Of the limit. The rest is for the outputs of admitted requests.
+IN_FLIGHT_FRACTION = 0.9  # For work that continues, so that new requests cannot starve it.
 _ABORT_TARGET_FRACTION = 0.95  # One sort of all requests then frees more than one batch needs.
 _OVERRUN_FRACTION = 1.25  # Beyond it, no process waits for another, which may be paused.
 CHECK_INTERVAL_SECONDS = 0.1
@@ -54,13 +55,21 @@ class MemoryBudget:
 
     @contextmanager
     def open_account(self) -> Iterator["MemoryAccount"]:
-        account = MemoryAccount(self)
-        self._accounts.add(account)
+        account = self.create_account()
         try:
             yield account
         finally:
-            self._accounts.remove(account)
-            account.close()
+            self.close_account(account)
+
+    def create_account(self) -> "MemoryAccount":
+        """The caller must call `close_account` once."""
+        account = MemoryAccount(self)
+        self._accounts.add(account)
+        return account
+
+    def close_account(self, account: "MemoryAccount") -> None:
+        self._accounts.remove(account)
+        account.close()
 
     def add_bytes(self, byte_count: int) -> int:
         """Return the new total of all processes."""
@@ -114,7 +123,7 @@ class MemoryAccount:
         self._budget = budget
         self._input_bytes = self._response_bytes = 0
 
-    def add_input_bytes(self, byte_count: int) -> None:
+    def add_input_bytes(self, byte_count: int, *, is_in_flight: bool = False) -> None:
         """Call it before allocating them. Raises if the request cannot be admitted."""
         self._input_bytes += byte_count
         total_bytes, limit_bytes = self._budget.add_bytes(byte_count), self._budget.limit_bytes
@@ -124,9 +133,10 @@ class MemoryAccount:
                 f"{ADMISSION_FRACTION:.0%} of the server's limit of {limit_bytes}",
                 code="request_too_large",
             )
-        if total_bytes > ADMISSION_FRACTION * limit_bytes:
+        fraction = IN_FLIGHT_FRACTION if is_in_flight else ADMISSION_FRACTION
+        if total_bytes > fraction * limit_bytes:
             raise RequestRefusedError(
-                f"the server's requests use {ADMISSION_FRACTION:.0%} of its memory limit of "
+                f"the server's requests use {fraction:.0%} of its memory limit of "
                 f"{limit_bytes} bytes",
                 ErrorCode.OVERLOADED,
             )

@@ -2,13 +2,16 @@
 
 from collections.abc import Sequence
 
+import msgspec
+
 from weightcast.config import KIB
-from weightcast.engines.interface import PromptDetails, TopLogprobs
+from weightcast.engines.interface import Engine, GenerationRequest, PromptDetails, TopLogprobs
 
 REQUEST_BYTES = 32 * KIB  # With its connection.
 SAMPLE_BYTES = 4 * KIB
 ROUTED_EXPERT_COPY_COUNT = 5  # The bytes, and their base64 as bytes, a string and JSON.
 LISTED_TOKEN_BYTES = 44  # An `int` and its index in a list.
+_COPIED_TOKEN_BYTES = 24  # Its index in another list, and its JSON in a request to a server.
 
 
 def estimate_body_bytes(data: bytes) -> int:
@@ -17,6 +20,27 @@ def estimate_body_bytes(data: bytes) -> int:
     container_count = data.count(b"{") + data.count(b"[")
     value_count = data.count(b",") + data.count(b":")
     return copy_count * len(data) + 200 * container_count + 56 * value_count
+
+
+def estimate_attempt_bytes(request: GenerationRequest) -> int:
+    """Of a request as a worker decodes it from a link. Each choice has its own prompt."""
+    byte_count = SAMPLE_BYTES + estimate_body_bytes(msgspec.json.encode(request.parameters))
+    if isinstance(prompt := request.prompt, str):
+        byte_count += len(prompt) * (1 if prompt.isascii() else 4)
+    else:
+        byte_count += LISTED_TOKEN_BYTES * len(prompt)
+    return byte_count + LISTED_TOKEN_BYTES * len(request.token_ids)
+
+
+def estimate_engine_bytes(engine: Engine, request: GenerationRequest) -> int:
+    """Of the engine's copies of the token IDs. Its KV cache has a limit of its own."""
+    if not engine.copies_prompts:
+        return 0
+    byte_count = _COPIED_TOKEN_BYTES * len(request.token_ids)
+    if not isinstance(prompt := request.prompt, str):
+        return byte_count + _COPIED_TOKEN_BYTES * len(prompt)
+    token_count = len(prompt) // engine.characters_per_token if prompt.isascii() else len(prompt)
+    return byte_count + (_COPIED_TOKEN_BYTES + LISTED_TOKEN_BYTES) * token_count
 
 
 def estimate_unread_bytes(

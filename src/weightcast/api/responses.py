@@ -52,7 +52,7 @@ _CLIENT_ERROR_STATUSES = {
     "request_timeout": 408,
     "request_too_large": 413,
 }
-_HTTP_ABORT_CODES = ("client_timeout", "memory_limit_exceeded")  # No attempt ends with these.
+_HTTP_ABORT_CODES = ("client_timeout", "memory_limit_exceeded")  # No engine ends with these.
 ERROR_CODES = (*RETRY_AFTER_SECONDS, *ABORT_CODES, *_HTTP_ABORT_CODES, *_CLIENT_ERROR_STATUSES)
 
 

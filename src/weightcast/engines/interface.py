@@ -167,6 +167,7 @@ class Engine(ABC):
     max_loaded_versions: int | None = None
     # True: once `load` has returned, a model reads no file, so its version needs no slot.
     copies_weights: bool = False
+    copies_prompts: bool = True  # It has its own token IDs for each choice, in the worker's memory.
     has_preparation: bool = False  # With one version: `prepare_version` precedes a reload.
     handoff_window_seconds: float = 5.0  # Requests that cannot move are aborted after it.
     load_timeout_seconds: float = 600.0

@@ -197,6 +197,7 @@ class StandinEngine(ReplicaEngine):
     """
 
     step_location = StepLocation.EVENT_LOOP
+    copies_prompts = False
 
     def __init__(
         self,

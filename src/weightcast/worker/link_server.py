@@ -8,6 +8,14 @@ from contextlib import suppress
 
 from aiohttp import web
 
+from weightcast.api.memory_budget import MemoryBudget
+from weightcast.api.memory_estimates import (
+    LISTED_TOKEN_BYTES,
+    estimate_attempt_bytes,
+    estimate_engine_bytes,
+    estimate_prompt_bytes,
+    estimate_unread_bytes,
+)
 from weightcast.config import ClusterConfig
 from weightcast.engines.interface import GenerationRequest, PromptDetails, TopLogprobs
 from weightcast.errors import ConnectionFailedError, ErrorCode, GenerationError, InvalidRequestError
@@ -33,6 +41,8 @@ class _Attempt:
     def __init__(self, session: "_LinkSession", attempt_id: int, is_streamed: bool) -> None:
         self.attempt_id = attempt_id
         self.generation: Generation | None = None
+        self.account = session.memory.create_account()
+        self.account.on_discard = self._discard_output
         self._session = session
         self._batch = session.stream_batch if is_streamed else session.checkpoint_batch
         self._is_next_token_urgent = is_streamed
@@ -43,7 +53,9 @@ class _Attempt:
         self._tool_call_format = ""
 
     def set_prompt_details(self, details: PromptDetails) -> None:
-        self._session.send(link.PromptDescribed(self.attempt_id, details))
+        if self._reserve_bytes(estimate_prompt_bytes(details)):
+            self._transfer_output_bytes()
+            self._session.send(link.PromptDescribed(self.attempt_id, details))
 
     def set_tool_call_format(self, call_format: str) -> None:
         self._tool_call_format = call_format
@@ -55,6 +67,9 @@ class _Attempt:
         logprobs: Sequence[float] | None,
         top_logprobs: Sequence[TopLogprobs] = (),
     ) -> None:
+        byte_count = estimate_unread_bytes(len(token_ids), text, logprobs, top_logprobs)
+        if not self._reserve_bytes(byte_count + LISTED_TOKEN_BYTES * len(token_ids)):
+            return
         if not self._texts:
             self._batch.add(self, self._is_next_token_urgent)
             self._is_next_token_urgent = False
@@ -67,15 +82,24 @@ class _Attempt:
     def finish(
         self, finish_reason: str, prompt_token_count: int, routed_experts: bytes = b""
     ) -> None:
+        if not self._reserve_bytes(len(routed_experts)):
+            return
         message = self.pop_tokens(finish_reason, prompt_token_count)
         message.routed_experts, message.tool_call_format = routed_experts, self._tool_call_format
         self._session.end_attempt(self, message)
 
     def abort(self, code: str, message: str) -> None:
+        if not self._is_open:
+            return
         if self.has_tokens:
             self._session.send(self.pop_tokens())
         is_invalid = code == InvalidRequestError.default_code
         self._session.end_attempt(self, link.Failed(self.attempt_id, code, message, is_invalid))
+
+    def cancel(self) -> None:
+        self._clear_tokens()
+        if self.generation is not None:
+            self.generation.cancel()
 
     @property
     def has_tokens(self) -> bool:
@@ -94,8 +118,34 @@ class _Attempt:
             self._top_logprobs,
             can_resume=bool(finish_reason) or self.generation is None or self.generation.can_resume,
         )
-        self._token_ids, self._texts, self._logprobs, self._top_logprobs = [], [], [], []
+        self._clear_tokens()
+        self._transfer_output_bytes()
         return message
+
+    @property
+    def _is_open(self) -> bool:
+        return self.account.on_discard is not None
+
+    def _clear_tokens(self) -> None:
+        self._token_ids, self._texts, self._logprobs, self._top_logprobs = [], [], [], []
+
+    def _reserve_bytes(self, byte_count: int) -> bool:
+        """Return False if the memory limit has ended this attempt, now or earlier."""
+        self.account.add_output_bytes(byte_count)
+        return self._is_open
+
+    def _transfer_output_bytes(self) -> None:
+        """The output becomes a message, which no abort frees."""
+        byte_count = self.account.output_bytes
+        self.account.add_output_bytes(-byte_count)
+        self._session.add_unsent_bytes(byte_count)
+
+    def _discard_output(self, error: GenerationError) -> None:
+        """The gateway resumes after the last token that it has got."""
+        self._clear_tokens()
+        self._session.end_attempt(self, link.Failed(self.attempt_id, error.code, str(error)))
+        assert self.generation is not None, "an engine produces output only after `start`"
+        asyncio.get_running_loop().call_soon(self.generation.cancel)  # An engine may be in a step.
 
 
 class _TokenBatch:
@@ -131,7 +181,16 @@ class _TokenBatch:
 
 
 class _LinkSession:
-    def __init__(self, executor: Executor, channel: LinkChannel, start_boot_seconds: float) -> None:
+    def __init__(
+        self,
+        executor: Executor,
+        channel: LinkChannel,
+        start_boot_seconds: float,
+        memory: MemoryBudget,
+    ) -> None:
+        self.memory = memory
+        self._account = memory.create_account()  # Of the messages. `run` closes it.
+        self._unsent_bytes = 0
         self._start_boot_seconds = start_boot_seconds  # Of the worker.
         self._executor = executor
         self._channel = channel
@@ -160,6 +219,11 @@ class _LinkSession:
             sender.cancel()
             for attempt_id in list(self._attempts):
                 self._cancel_attempt(attempt_id)
+            self.memory.close_account(self._account)
+
+    def add_unsent_bytes(self, byte_count: int) -> None:
+        self._unsent_bytes += byte_count
+        self._account.set_response_bytes(self._unsent_bytes)
 
     def send(self, message: link.WorkerMessage) -> None:
         self._outbox.append(message)
@@ -167,6 +231,7 @@ class _LinkSession:
 
     def end_attempt(self, attempt: _Attempt, message: link.Tokens | link.Failed) -> None:
         del self._attempts[attempt.attempt_id]
+        self.memory.close_account(attempt.account)
         self.send(message)
 
     def _handle_message(self, message: link.GatewayMessage) -> None:
@@ -194,19 +259,23 @@ class _LinkSession:
         is_streamed: bool,
         wait_seconds: float = 0.0,
     ) -> None:
-        attempt = _Attempt(self, attempt_id, is_streamed)
+        attempt = self._attempts[attempt_id] = _Attempt(self, attempt_id, is_streamed)
         try:
+            attempt.account.add_input_bytes(
+                estimate_attempt_bytes(request)
+                + estimate_engine_bytes(self._executor.engine, request),
+                is_in_flight=request.digest is not None and not request.needs_admission,
+            )
             generation = attempt.generation = self._executor.start(request, attempt, wait_seconds)
         except GenerationError as error:
             is_invalid = isinstance(error, InvalidRequestError)
-            self.send(link.Failed(attempt_id, error.code, str(error), is_invalid))
+            self.end_attempt(attempt, link.Failed(attempt_id, error.code, str(error), is_invalid))
             return
         except Exception as error:  # Closing the link would interrupt its other requests.
             logger.exception("cannot start a request")
             message = truncate_cause(f"the worker cannot start the request: {error!r}")
-            self.send(link.Failed(attempt_id, ErrorCode.INTERNAL_ERROR, message))
+            self.end_attempt(attempt, link.Failed(attempt_id, ErrorCode.INTERNAL_ERROR, message))
             return
-        self._attempts[attempt_id] = attempt
         self.send(
             link.Admitted(
                 attempt_id,
@@ -219,9 +288,9 @@ class _LinkSession:
         )
 
     def _cancel_attempt(self, attempt_id: int) -> None:
-        attempt = self._attempts.pop(attempt_id, None)
-        if attempt is not None and attempt.generation is not None:
-            attempt.generation.cancel()
+        if (attempt := self._attempts.pop(attempt_id, None)) is not None:
+            self.memory.close_account(attempt.account)
+            attempt.cancel()
 
     async def _send_frames(self) -> None:
         """While a slow gateway blocks this loop, tokens merge in their attempts' buffers."""
@@ -234,17 +303,20 @@ class _LinkSession:
             frame_count = self._channel.received_frame_count
             uptime_seconds = get_boot_seconds() - self._start_boot_seconds
             messages.append(link.Load(self._executor.active_count, frame_count, uptime_seconds))
-            self._is_sending = True
+            self._is_sending, byte_count = True, self._unsent_bytes
             try:
                 await self._channel.send_messages(messages)
             except ConnectionError:
                 return  # The receiver reports the closed connection.
             finally:
                 self._is_sending = False
+            messages.clear()
+            self.add_unsent_bytes(-byte_count)
 
 
 class GatewayLinkServer:
-    def __init__(self, config: ClusterConfig, executor: Executor) -> None:
+    def __init__(self, config: ClusterConfig, executor: Executor, memory: MemoryBudget) -> None:
+        self._memory = memory
         self._credentials = LinkCredentials(config)
         self._executor = executor
         self._sessions: dict[LinkChannel, _LinkSession] = {}
@@ -254,7 +326,7 @@ class GatewayLinkServer:
         return await accept_link(request, self._credentials, self._run_session)
 
     async def _run_session(self, channel: LinkChannel) -> None:
-        session = _LinkSession(self._executor, channel, self._start_boot_seconds)
+        session = _LinkSession(self._executor, channel, self._start_boot_seconds, self._memory)
         self._sessions[channel] = session
         try:
             await session.run()

@@ -8,6 +8,8 @@ from functools import partial
 
 from aiohttp import web
 
+from weightcast.api.memory_budget import MemoryBudget
+from weightcast.api.memory_estimates import estimate_engine_bytes
 from weightcast.api.requests import MIN_VERSION_TIMEOUT_SECONDS, CompletionRequest
 from weightcast.api.responses import ABORT_CODES, create_model_error, create_outdated_name_error
 from weightcast.api.server import (
@@ -55,8 +57,9 @@ async def serve_worker(
     stop: asyncio.Event,
 ) -> None:
     request_short_time_slice()
-    services = {executor.model: _ModelService(config, executor) for executor in executors}
-    server, drained = _WorkerRoutes(config, services).server, asyncio.Event()
+    memory = MemoryBudget()
+    services = {executor.model: _ModelService(config, executor, memory) for executor in executors}
+    server, drained = _WorkerRoutes(config, services, memory).server, asyncio.Event()
 
     async def drain_on_stop() -> None:
         await stop.wait()
@@ -74,9 +77,11 @@ async def serve_worker(
 
 
 class _WorkerRoutes:
-    def __init__(self, config: ClusterConfig, services: Mapping[str, "_ModelService"]) -> None:
+    def __init__(
+        self, config: ClusterConfig, services: Mapping[str, "_ModelService"], memory: MemoryBudget
+    ) -> None:
         self._services = services
-        self.server = ApiServer(config, self)
+        self.server = ApiServer(config, self, memory)
         query_names = ["model", "since_boot_seconds"]
         self.server.add_route(
             "GET", "/v1/statistics", self._report_statistics, query_names=query_names
@@ -147,11 +152,11 @@ class _WorkerRoutes:
 class _ModelService:
     """One model's direct requests and links."""
 
-    def __init__(self, config: ClusterConfig, executor: Executor) -> None:
+    def __init__(self, config: ClusterConfig, executor: Executor, memory: MemoryBudget) -> None:
         self.executor = executor
         self.statistics = WorkerStatistics(executor)
         self._config = config.select_model(executor.model)
-        self._link_server = GatewayLinkServer(config, executor)
+        self._link_server = GatewayLinkServer(config, executor, memory)
         self._worker_id = executor.get_state().address
         self._changed = asyncio.Event()
         self._is_stopping = False
@@ -203,6 +208,8 @@ class _ModelService:
         generation = None
         try:
             request = trajectory.create_generation_request(can_hand_off=False)
+            if byte_count := estimate_engine_bytes(self.executor.engine, request):
+                trajectory.add_input_bytes(byte_count)
             generation = self.executor.start(request, trajectory)
             is_new = trajectory.pin is None
             has_named_models = self.executor.versions.has_named_models
