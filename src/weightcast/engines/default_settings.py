@@ -7,12 +7,17 @@ change. It is imported only if there is such a setting. Every function blocks.
 import json
 import tempfile
 import threading
-from collections.abc import Container, Iterable
+from collections.abc import Iterable
 from pathlib import Path
 from typing import Any
 
 from weightcast.format.model_files import CONFIGURATION_NAME
-from weightcast.format.model_settings import ROPE_CONTAINERS, flatten_settings
+from weightcast.format.model_settings import (
+    APPLIED_WINDOW_SETTING,
+    ROPE_CONTAINERS,
+    flatten_settings,
+    list_different_settings,
+)
 
 Configuration = dict[str, Any]
 
@@ -58,24 +63,51 @@ def list_changed_defaults(first: Configuration, second: Configuration) -> set[st
 
 def list_changed_base_defaults(expected: dict[str, Any], configuration: Configuration) -> set[str]:
     """As `list_changed_defaults`, for the flattened settings `expected` of an adapter's base."""
-    names = _flatten_configuration(configuration).keys()
-    common_configuration = _omit_settings(configuration, names - expected.keys())
-    changed_names = list_changed_defaults(configuration, common_configuration)
-    if not (omitted_names := expected.keys() - names):
-        return changed_names
-    if (settings := _resolve_defaults(configuration)) is None:
-        return changed_names | _mark_unknown_defaults(omitted_names)
-    return changed_names | {name for name in omitted_names if settings.get(name) != expected[name]}
+    settings = _flatten_configuration(configuration)
+    # The files of earlier releases lack these.
+    windows = {n: v for n, v in settings.items() if n.endswith(APPLIED_WINDOW_SETTING)}
+    if (expected := windows | expected).keys() == settings.keys():
+        return set()
+    resolved = _resolve_defaults(configuration)
+    expected_resolved = _resolve_defaults(_nest_settings(expected, configuration))
+    if resolved is None or expected_resolved is None:
+        return _mark_unknown_defaults(expected.keys() ^ settings.keys())
+    # A model's class may ignore a setting that `_nest_settings` has put in another form.
+    omitted = {name: value for name, value in expected.items() if name not in settings}
+    names = list_different_settings(omitted, resolved)
+    return _list_unequal_names(expected_resolved, resolved).union(names)
 
 
-def _omit_settings(
-    configuration: Configuration, names: Container[str], prefix: str = ""
-) -> Configuration:
-    """`names` are those of `flatten_settings`."""
-    return {
-        key: _omit_settings(value, names, prefix if key in ROPE_CONTAINERS else f"{prefix}{key}.")
-        if isinstance(value, dict)
-        else value
-        for key, value in configuration.items()
-        if prefix + key not in names
-    }
+def _nest_settings(settings: dict[str, Any], example: Configuration) -> Configuration:
+    """Invert `flatten_settings`. `example` tells which settings belong to the rotary embedding."""
+    result: Configuration = {}
+    groups: dict[str, dict[str, Any]] = {}
+    for name, value in settings.items():
+        key, separator, nested_name = name.partition(".")
+        if separator and f"{key}.rope_type" in settings:  # Every flattened object has one.
+            groups.setdefault(key, {})[nested_name] = value
+        else:
+            result[name] = value
+    if APPLIED_WINDOW_SETTING in result:
+        result["sliding_window"] = result.pop(APPLIED_WINDOW_SETTING)
+    result = _nest_rope_settings(result, example)
+    for key, group in groups.items():
+        nested_example = example.get(key)
+        result[key] = _nest_settings(group, nested_example if type(nested_example) is dict else {})
+    return result
+
+
+def _nest_rope_settings(settings: dict[str, Any], example: Configuration) -> Configuration:
+    """A setting that `example` lacks stays outside, where transformers keeps it as a difference."""
+    if by_layer_type := {name: item for name, item in settings.items() if isinstance(item, dict)}:
+        names = {"rope_type", *by_layer_type, *by_layer_type.get("full_attention", ())}
+        container = {"rope_parameters": by_layer_type}
+    else:  # Every release reads the older form, which has two settings outside.
+        names = {"rope_type"}
+        for value in map(example.get, ROPE_CONTAINERS):
+            if isinstance(value, dict):
+                names.update(value, value.get("full_attention") or ())
+        names -= {"partial_rotary_factor", "rope_theta"}
+        scaling = {name: item for name, item in settings.items() if name in names}
+        container = {} if scaling in ({}, {"rope_type": "default"}) else {"rope_scaling": scaling}
+    return container | {n: v for n, v in settings.items() if n not in names or n in example}

@@ -27,8 +27,10 @@ from tests.support.mock_server import (
     encode_tensors,
 )
 from tests.support.worker_targets import set_target
+from weightcast.engines.default_settings import list_changed_base_defaults
 from weightcast.engines.external.checks.initial_checkpoint import check_initial_checkpoint
 from weightcast.errors import InvalidWeightsError
+from weightcast.format.model_settings import flatten_settings
 from weightcast.tensors.input_files import InputFiles
 from weightcast.tensors.source import read_segment
 
@@ -461,6 +463,37 @@ def test_setting_that_only_one_configuration_has_must_be_the_default(
     server, version = write_configurations(tmp_path, *(pair if is_on_server else pair[::-1]))
     with pytest.raises(InvalidWeightsError, match=cause) if cause else contextlib.nullcontext():
         check_initial_checkpoint(str(server), version)
+
+
+def create_renamed_settings(model_type, value):
+    """Return one model's settings as transformers 4.51 and 5.27 save them."""
+    if model_type == "qwen3_moe":
+        return {"num_experts": value}, {"num_local_experts": value}
+    if model_type == "gpt_neox":
+        rope = {"rope_type": "default", "rope_theta": 10000, "partial_rotary_factor": 1 / value}
+        return {"rotary_emb_base": 10000, "rotary_pct": 1 / value}, {"rope_parameters": rope}
+    scaling = {"rope_type": "linear", "factor": 8.0}
+    old = {"rope_theta": 1e6, "rope_scaling": scaling, "rope_local_base_freq": 1e3 * value}
+    rope = {"full_attention": scaling | {"rope_theta": 1e6}}
+    rope["sliding_attention"] = {"rope_type": "default", "rope_theta": 1e3 * value}
+    new = {"rope_parameters": rope, "layer_types": ["sliding_attention", "full_attention"]}
+    layers = {"model_type": "gemma3_text", "num_hidden_layers": 2, "sliding_window_pattern": 2}
+    pair = layers | old, layers | new
+    return tuple({"text_config": item} for item in pair) if model_type == "gemma3" else pair
+
+
+@pytest.mark.parametrize("model_type", ["qwen3_moe", "gemma3_text", "gemma3", "gpt_neox"])
+@pytest.mark.parametrize("is_server_newer", [False, True])
+def test_renamed_setting_of_a_base_model_is_compared_by_its_value(model_type, is_server_newer):
+    def list_changed_names(learner_value, server_value):
+        learner = create_renamed_settings(model_type, learner_value)[not is_server_newer]
+        server = create_renamed_settings(model_type, server_value)[is_server_newer]
+        expected = dict(flatten_settings(learner | {"model_type": model_type}))
+        return list_changed_base_defaults(expected, server | {"model_type": model_type})
+
+    assert not list_changed_names(4, 4)
+    for names in (list_changed_names(8, 4), list_changed_names(4, 8)):
+        assert names and "unknown" not in str(names)
 
 
 @pytest.mark.parametrize("activation", ["silu", "gelu"])
