@@ -72,10 +72,13 @@ def list_changed_base_defaults(expected: dict[str, Any], configuration: Configur
     expected_resolved = _resolve_defaults(_nest_settings(expected, configuration))
     if resolved is None or expected_resolved is None:
         return _mark_unknown_defaults(expected.keys() ^ settings.keys())
-    # A model's class may ignore a setting that `_nest_settings` has put in another form.
-    omitted = {name: value for name, value in expected.items() if name not in settings}
-    names = list_different_settings(omitted, resolved)
-    return _list_unequal_names(expected_resolved, resolved).union(names)
+    # The worker's transformers may ignore a setting that is in the form of another release.
+    names = {
+        *list_different_settings(expected, resolved),
+        *list_different_settings(settings, expected_resolved),
+    }
+    one_sided_names = expected.keys() ^ settings.keys()
+    return _list_unequal_names(expected_resolved, resolved) | (names & one_sided_names)
 
 
 def _nest_settings(settings: dict[str, Any], example: Configuration) -> Configuration:
