@@ -21,7 +21,7 @@ def create_dispatcher(serving_versions):
         return next((worker for worker in workers if worker not in excluded), None)
 
     def get_link(worker):
-        async def run_attempt(trajectory, is_probe, wait_seconds):
+        async def run_attempt(trajectory, is_probe, wait_seconds, on_admission):
             trajectory.set_source(worker.serving_version, "digest", {})
 
         return SimpleNamespace(run_attempt=run_attempt)

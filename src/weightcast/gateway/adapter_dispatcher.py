@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import logging
 from collections.abc import Callable, Iterator
+from weakref import WeakValueDictionary
 
 from msgspec.structs import replace
 
@@ -24,6 +25,7 @@ from weightcast.format.version_key import VersionReference
 from weightcast.gateway.dispatcher import Dispatcher
 from weightcast.gateway.model_sessions import ModelSessions
 from weightcast.gateway.version_resolver import VersionResolver
+from weightcast.gateway.wait_queue import WaitQueue
 from weightcast.log.client import LogClient
 from weightcast.log.entry import LogEntry, get_version
 from weightcast.log.head_watcher import READ_TIMEOUT_SECONDS, HeadWatcher
@@ -50,6 +52,7 @@ class AdapterDispatcher:
         self._log = HeadWatcher(origins, self._announce_head)
         self.resolver = VersionResolver(origins, None)
         self.sessions = ModelSessions(origins, base.view, self._log.check_not_revoked)
+        self._queues: WeakValueDictionary[int, WaitQueue] = WeakValueDictionary()  # By version.
         self._first_cluster_id = base.view.cluster_id
         self._cancel_functions: dict[Trajectory, Callable[[], object]] = {}
 
@@ -143,21 +146,28 @@ class AdapterDispatcher:
             return await self.resolver.create_pin(constraint.weight_version)
         min_weight_version = constraint.min_weight_version or 1
         state = self.base.table.shared_state
-        deadline_seconds = get_boot_seconds() + MIN_VERSION_TIMEOUT_SECONDS
         with self._convert_log_errors():
             head = await self._log.read_head()
             if get_version(head) < state.get_adapter_version(self._model):
                 head = await self._log.read_head(max_age_seconds=0.0)  # Another process is ahead.
-            while head is None or head.version < min_weight_version:
-                if get_boot_seconds() > deadline_seconds or self.base.is_draining:
+            if head is None or head.version < min_weight_version:
+                head = await self._wait_for_version(min_weight_version)
+        state.record_adapter_version(self._model, head.version)
+        return TrajectoryPin(head.version, head.digest, get_boot_seconds())
+
+    async def _wait_for_version(self, min_weight_version: int) -> LogEntry:
+        deadline_seconds = self.base.loop_clock.get_seconds() + MIN_VERSION_TIMEOUT_SECONDS
+        async with self._queues.setdefault(min_weight_version, WaitQueue()).take_turn():
+            while (
+                head := await self._log.read_head()
+            ) is None or head.version < min_weight_version:
+                if self.base.loop_clock.get_seconds() > deadline_seconds or self.base.is_draining:
                     raise RequestRefusedError(
                         f"model {self._model!r} is at version {get_version(head)}, below "
                         f"{min_weight_version=}"
                     )
                 await wait_for_event(self._head_changed, _MIN_VERSION_POLL_SECONDS)
-                head = await self._log.read_head()
-        state.record_adapter_version(self._model, head.version)
-        return TrajectoryPin(head.version, head.digest, get_boot_seconds())
+        return head
 
     async def _add_base(self, pin: TrajectoryPin) -> TrajectoryPin:
         """`pin` names a version of the adapter, unless it is a result of this method."""

@@ -7,9 +7,10 @@ import asyncio
 import logging
 import math
 from collections import Counter
-from collections.abc import AsyncIterator, Callable
+from collections.abc import AsyncIterator, Callable, Hashable
 from contextlib import asynccontextmanager, nullcontext
 from dataclasses import dataclass, field
+from weakref import WeakValueDictionary
 
 from weightcast.api.requests import (
     MIN_VERSION_TIMEOUT_SECONDS,
@@ -33,10 +34,12 @@ from weightcast.fleet.view import FleetView
 from weightcast.gateway.affinity import AffinityKeys, AffinityRouter, compute_affinity_keys
 from weightcast.gateway.archive_pins import ArchivePins
 from weightcast.gateway.limits import MAX_RETRY_DELAY_SECONDS, RoutingLimits
+from weightcast.gateway.loop_clock import LoopClock
 from weightcast.gateway.model_sessions import ModelSessions
 from weightcast.gateway.placement import QUERY_INTERVAL_SECONDS, PlacementQueries
 from weightcast.gateway.shared_state import SharedState
 from weightcast.gateway.version_resolver import VersionResolver
+from weightcast.gateway.wait_queue import WaitQueue
 from weightcast.gateway.worker_link import LinkLostError, LinkPool
 from weightcast.gateway.worker_table import WorkerRecord, WorkerTable
 from weightcast.sessions.origin_clocks import OriginClocks
@@ -55,6 +58,7 @@ REPEATED_ATTEMPTS_PER_ROUND = 2  # The best workers may have refused only briefl
 MAX_FAILURES_WITHOUT_PROGRESS = 8
 MAX_SERVER_LOSSES = 2  # The first may be a kill that the request did not cause.
 MIN_RETRY_DELAY_SECONDS = 0.005
+WAKEUPS_PER_ADMISSION = 2  # So the attempts double with each round trip while workers admit them.
 CLOCK_READ_INTERVAL_SECONDS = 10.0
 LOG_CHECK_DELAY_SECONDS = 1.0  # An ordinary hand-off finds its holder sooner.
 # Tokens are batched more as load grows, so the cost follows this rate and not the token rate.
@@ -63,11 +67,17 @@ MIN_STREAM_INTERVAL_SECONDS = 0.005
 MAX_STREAM_INTERVAL_SECONDS = 2.0
 
 
+class _RequestQueue(WaitQueue):
+    """The requests that need the same workers. The first ones poll on behalf of all."""
+
+    scheduled_seconds = -math.inf  # The latest of their searches.
+
+
 @dataclass(slots=True)
 class _Search:
     """A request's search for a worker, since its last progress."""
 
-    start_seconds: float
+    start_seconds: float  # On the LoopClock, like `scheduled_seconds`.
     last_error: GenerationError | None = None
     failures: list[RequestAbortedError] = field(default_factory=list)
     tried_workers: set[WorkerRecord] = field(default_factory=set)  # Cleared once none is left.
@@ -77,10 +87,20 @@ class _Search:
     delay_seconds: float = MIN_RETRY_DELAY_SECONDS
     first_wait_seconds: float = math.inf  # When a round first ended without a worker.
     scheduled_seconds: float = -math.inf  # When the allocator last promised a holder.
+    queue: _RequestQueue | None = None  # From its first wait until a worker admits it.
+    expects_workers: bool = False  # Some lacked `min_weight_version` when the round began.
 
     @property
     def wait_seconds(self) -> float:
         return max(get_boot_seconds() - self.first_wait_seconds, 0.0)
+
+    def leave_queue(self, min_wakeup_count: int = 0) -> None:
+        if self.queue is not None:
+            self.queue.release(min_wakeup_count)
+            self.queue = None
+
+    def record_admission(self) -> None:
+        self.leave_queue(WAKEUPS_PER_ADMISSION)
 
 
 class Dispatcher:
@@ -101,6 +121,8 @@ class Dispatcher:
         self.resume_counts: Counter[str] = Counter(dict.fromkeys(ABORT_CODES, 0))  # By code.
         self.waiting_count = 0
         self.is_draining = False
+        self.loop_clock = LoopClock()
+        self._queues: WeakValueDictionary[Hashable, _RequestQueue] = WeakValueDictionary()
         self._origins = origins
         self._limits = limits
         self.sessions = ModelSessions(origins, self.view, self._check_not_revoked)
@@ -119,6 +141,7 @@ class Dispatcher:
             tasks.create_task(self.sessions.archive_pins.run())
             tasks.create_task(self.links.run())
             tasks.create_task(self._clocks.run())
+            tasks.create_task(self.loop_clock.run())
             tasks.create_task(self._placement.renew_requests(self._tasks.values()))
 
     async def close(self) -> None:
@@ -279,50 +302,60 @@ class Dispatcher:
         is_adapter = trajectory.pin is not None and trajectory.pin.adapter is not None
         adapter_request_count = self._request_counts[trajectory.request.model] if is_adapter else 0
         affinity_keys = compute_affinity_keys(trajectory.request, session_id, adapter_request_count)
-        search = _Search(get_boot_seconds())
+        search = _Search(self.loop_clock.get_seconds())
         excluded: set[WorkerRecord] = set()
         min_version = trajectory.request.constraint.min_weight_version or 0
-        while True:
-            version = trajectory.pin.version if trajectory.pin else None
-            worker = self._choose_worker(affinity_keys, version, excluded, search)
-            if worker is None:
-                await self._wait_for_next_round(trajectory, search)
-                excluded.clear()
-                continue
-            search.tried_workers.add(worker)
-            if trajectory.pin is None and worker.serving_version < min_version:
-                excluded.add(worker)
-                continue
-            token_count = len(trajectory.token_ids)
-            worker_link = self.links.get_link(worker)
-            error = await worker_link.run_attempt(trajectory, is_probe, search.wait_seconds)
-            if error is None and is_probe:
-                error = self._refuse_revoked_probe(trajectory, worker)
-            if error is None:
-                return
-            if isinstance(error, InvalidRequestError):
-                raise error
-            if error.code == ErrorCode.VERSION_REVOKED:
-                raise VersionRevokedError(str(error))
-            if error.code in (ErrorCode.PIN_TIMEOUT, ErrorCode.GENERATION_FAILED):
-                raise RequestAbortedError(str(error), code=error.code)
-            if len(trajectory.token_ids) > token_count:
-                search = _Search(get_boot_seconds())
-                excluded.clear()
-            if error.code == ErrorCode.OVERLOADED and trajectory.pin:
-                search.start_seconds = get_boot_seconds()  # A holder exists; wait for its capacity.
-                if isinstance(error, RequestAbortedError):  # It has waited in the worker's queue.
+        try:
+            while True:
+                version = trajectory.pin.version if trajectory.pin else None
+                if min_version and version is None and not excluded:
+                    search.expects_workers = self.table.has_worker_below(min_version)
+                worker = self._choose_worker(affinity_keys, version, excluded, search)
+                if worker is None:
+                    await self._wait_for_next_round(trajectory, search)
                     excluded.clear()
                     continue
-            elif isinstance(error, RequestAbortedError):
-                self.resume_counts[error.code] += 1
-                search.failed_load_count += error.code == ErrorCode.VERSION_UNAVAILABLE
-                if error.code != ErrorCode.VERSION_UNAVAILABLE or search.failed_load_count == 1:
-                    search.start_seconds = get_boot_seconds()
-                if error.code not in (ErrorCode.VERSION_EVICTED, ErrorCode.VERSION_UNAVAILABLE):
-                    await self._record_failure(search, error)
-            search.last_error = error
-            excluded.add(worker)
+                search.tried_workers.add(worker)
+                if trajectory.pin is None and worker.serving_version < min_version:
+                    excluded.add(worker)
+                    continue
+                token_count = len(trajectory.token_ids)
+                worker_link = self.links.get_link(worker)
+                error = await worker_link.run_attempt(
+                    trajectory, is_probe, search.wait_seconds, search.record_admission
+                )
+                if error is None and is_probe:
+                    error = self._refuse_revoked_probe(trajectory, worker)
+                if error is None:
+                    return
+                if isinstance(error, InvalidRequestError):
+                    raise error
+                if error.code == ErrorCode.VERSION_REVOKED:
+                    raise VersionRevokedError(str(error))
+                if error.code in (ErrorCode.PIN_TIMEOUT, ErrorCode.GENERATION_FAILED):
+                    raise RequestAbortedError(str(error), code=error.code)
+                if len(trajectory.token_ids) > token_count:
+                    search = _Search(self.loop_clock.get_seconds())
+                    excluded.clear()
+                if error.code == ErrorCode.OVERLOADED and trajectory.pin:
+                    # A holder exists; wait for its capacity.
+                    search.start_seconds = search.scheduled_seconds = self.loop_clock.get_seconds()
+                    if isinstance(
+                        error, RequestAbortedError
+                    ):  # It has waited in the worker's queue.
+                        excluded.clear()
+                        continue
+                elif isinstance(error, RequestAbortedError):
+                    self.resume_counts[error.code] += 1
+                    search.failed_load_count += error.code == ErrorCode.VERSION_UNAVAILABLE
+                    if error.code != ErrorCode.VERSION_UNAVAILABLE or search.failed_load_count == 1:
+                        search.start_seconds = self.loop_clock.get_seconds()
+                    if error.code not in (ErrorCode.VERSION_EVICTED, ErrorCode.VERSION_UNAVAILABLE):
+                        await self._record_failure(search, error)
+                search.last_error = error
+                excluded.add(worker)
+        finally:
+            search.leave_queue()
 
     def _refuse_revoked_probe(
         self, probe: Trajectory, worker: WorkerRecord
@@ -373,12 +406,14 @@ class Dispatcher:
         last_error, search.last_error = search.last_error, None
         search.earlier_error = last_error or search.earlier_error
         is_overloaded = last_error is not None and last_error.code == ErrorCode.OVERLOADED
-        elapsed_seconds = get_boot_seconds() - search.start_seconds
+        elapsed_seconds = self.loop_clock.get_seconds() - search.start_seconds
         pin = trajectory.pin
         min_weight_version = trajectory.request.constraint.min_weight_version
-        if pin is None and min_weight_version and not is_overloaded:
+        if pin is None and min_weight_version and (search.expects_workers or not is_overloaded):
             self._request_head_turn(search)
             if elapsed_seconds >= MIN_VERSION_TIMEOUT_SECONDS or self.is_draining:
+                if is_overloaded:
+                    raise create_refusal(str(last_error), ErrorCode.OVERLOADED)
                 raise self._describe_missing_version(min_weight_version)
         elif pin is None:
             timeout_seconds = self._limits.admission_timeout_seconds
@@ -403,11 +438,33 @@ class Dispatcher:
         search.first_wait_seconds = min(search.first_wait_seconds, get_boot_seconds())
         self.waiting_count += 1
         try:
-            delay_seconds = search.delay_seconds * private_random.uniform(0.5, 1.0)
-            await self._placement.wait_for_holder(pin.version if pin else 0, delay_seconds)
+            if not await self._wait_in_queue(trajectory, search):
+                delay_seconds = search.delay_seconds * private_random.uniform(0.5, 1.0)
+                await self._placement.wait_for_holder(pin.version if pin else 0, delay_seconds)
         finally:
             self.waiting_count -= 1
         search.delay_seconds = min(2 * search.delay_seconds, MAX_RETRY_DELAY_SECONDS)
+
+    async def _wait_in_queue(self, trajectory: Trajectory, search: _Search) -> bool:
+        """Return False at once if the request is one of those that poll.
+
+        The requests ahead of it have the same timeouts and reach them first, except a pin's.
+        """
+        pin, is_first = trajectory.pin, search.queue is not None
+        if (queue := search.queue) is None:
+            key: Hashable = trajectory.request.constraint.min_weight_version
+            if pin is not None:
+                request_kind = trajectory.is_evaluation, trajectory.needs_admission
+                key = pin.version, pin.digest, pin.engine_fingerprint, pin.adapter, request_kind
+            queue = search.queue = self._queues.setdefault(key, _RequestQueue())
+            queue.add_active_task()
+        queue.scheduled_seconds = max(queue.scheduled_seconds, search.scheduled_seconds)
+        timeout_seconds = math.inf
+        if pin is not None and self.view.settings:
+            timeout_seconds = self.view.settings.enforced_pin_seconds - pin.age_seconds
+        if has_waited := await queue.wait_for_turn(timeout_seconds, is_first=is_first):
+            search.scheduled_seconds = queue.scheduled_seconds
+        return has_waited
 
     def _request_holder(self, trajectory: Trajectory) -> VersionPlacement:
         pin = trajectory.get_pin()
@@ -417,10 +474,11 @@ class Dispatcher:
 
     def _request_head_turn(self, search: _Search) -> bool:
         """Return whether a worker is about to leave an old version for this new request."""
-        is_scheduled = get_boot_seconds() - search.scheduled_seconds < 2 * QUERY_INTERVAL_SECONDS
+        now_seconds = self.loop_clock.get_seconds()
+        is_scheduled = now_seconds - search.scheduled_seconds < 2 * QUERY_INTERVAL_SECONDS
         is_waiting = is_scheduled or (self.table.has_keeper() and not self.table.admitting_count)
         if is_waiting and self._placement.request_holder(self.view.head_version).is_scheduled:
-            search.scheduled_seconds = get_boot_seconds()
+            search.scheduled_seconds = now_seconds
             return True
         return is_scheduled
 
@@ -448,10 +506,11 @@ class Dispatcher:
         cause = self._placement.check_log(pin) if elapsed_seconds >= LOG_CHECK_DELAY_SECONDS else ""
         if not cause and last_error is None:
             cause = placement.refusal
+        now_seconds = self.loop_clock.get_seconds()
         if placement.is_scheduled:
-            search.scheduled_seconds = get_boot_seconds()
+            search.scheduled_seconds = now_seconds
         # An answer is valid until the next query has been answered.
-        unscheduled_seconds = get_boot_seconds() - search.scheduled_seconds - QUERY_INTERVAL_SECONDS
+        unscheduled_seconds = now_seconds - search.scheduled_seconds - QUERY_INTERVAL_SECONDS
         idle_seconds = min(elapsed_seconds, unscheduled_seconds)
         if not cause and idle_seconds >= timeout_seconds:
             cause = (

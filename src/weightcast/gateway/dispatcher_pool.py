@@ -106,10 +106,11 @@ class DispatcherPool:
         try:
             if self._config.model == DEFAULT_MODEL:
                 self._open_entry(DEFAULT_MODEL)
-            await run_all([self._raise_first_failure(), self._close_idle_dispatchers()])
+            steps = [self._raise_first_failure(), self._close_idle_dispatchers()]
+            await run_all([*steps, self.models.loop_clock.run()])
         finally:
             self.begin_drain()
-            self.models.catalog.close()
+            await self.models.close()
             await cancel_tasks(entry.task for entry in self._entries.values())
             await cancel_tasks(entry.task for _, entry in self._adapters.values())
 

@@ -3,15 +3,21 @@
 import asyncio
 import math
 import time
+from functools import partial
+from weakref import WeakValueDictionary
 
 from weightcast.api.responses import create_model_error
 from weightcast.catalog.client import ModelCatalog
 from weightcast.config import DEFAULT_MODEL
 from weightcast.errors import RequestRefusedError, WeightcastError
+from weightcast.gateway.loop_clock import LoopClock
+from weightcast.gateway.wait_queue import WaitQueue
+from weightcast.system.pause_retry import repeat_after_pause
 from weightcast.system.runtime import wait_for_event
+from weightcast.system.tasks import cancel_tasks
 
 SYNC_TIMEOUT_SECONDS = 2.0
-REFRESH_TIMEOUT_SECONDS = 10.0
+REFRESH_TIMEOUT_SECONDS = 5.0  # Of one read. A call waits for at most two.
 MIN_REFRESH_INTERVAL_SECONDS = 0.05  # Bounds the origins' cost of requests for unknown names.
 
 
@@ -20,12 +26,20 @@ class ModelResolver:
 
     def __init__(self, catalog: ModelCatalog) -> None:
         self.catalog = catalog
-        self._refresh_lock = asyncio.Lock()
-        self._refresh_start_seconds = -math.inf  # Of the last one that succeeded.
+        self.loop_clock = LoopClock()  # The owner runs it.
+        # By the model without a version, and the timeout.
+        self._queues: WeakValueDictionary[tuple[str, float], WaitQueue] = WeakValueDictionary()
+        self._refresh_tasks: set[asyncio.Task[WeightcastError | None]] = set()
+        self._next_refresh: asyncio.Task[WeightcastError | None] | None = None  # Not sent yet.
+        self._refresh_start_seconds = -math.inf
 
     @property
     def has_named_models(self) -> bool:
         return len(self.catalog.models) > 1
+
+    async def close(self) -> None:
+        self.catalog.close()
+        await cancel_tasks(self._refresh_tasks)
 
     async def list_models(self) -> list[str]:
         await self._wait_for_catalog()
@@ -61,11 +75,13 @@ class ModelResolver:
 
     async def wait_for_first_version(self, model: str, timeout_seconds: float) -> None:
         """Until then, nothing tells whether a named model is an adapter."""
-        deadline_seconds = time.monotonic() + timeout_seconds
-        if model != DEFAULT_MODEL and not self._has_version(model):
-            await self.refresh_catalog(model)
+        if model == DEFAULT_MODEL or self._has_version(model):
+            return
+        deadline_seconds = self.loop_clock.get_seconds() + timeout_seconds
+        await self.refresh_catalog(model)
+        async with self._queues.setdefault((model, timeout_seconds), WaitQueue()).take_turn():
             while not self._has_version(model):
-                if time.monotonic() > deadline_seconds:
+                if self.loop_clock.get_seconds() > deadline_seconds:
                     raise RequestRefusedError(f"model {model!r} has no version yet")
                 await asyncio.sleep(MIN_REFRESH_INTERVAL_SECONDS)
 
@@ -84,16 +100,26 @@ class ModelResolver:
 
     async def refresh_catalog(self, name: str) -> None:
         """All calls that precede the start of a read share it."""
-        call_seconds = time.monotonic()
-        try:
-            async with asyncio.timeout(REFRESH_TIMEOUT_SECONDS), self._refresh_lock:
-                if self._refresh_start_seconds <= call_seconds:
-                    due_seconds = self._refresh_start_seconds + MIN_REFRESH_INTERVAL_SECONDS
-                    await asyncio.sleep(max(0.0, due_seconds - time.monotonic()))
-                    start_seconds = time.monotonic()
-                    await self.catalog.refresh(REFRESH_TIMEOUT_SECONDS / 2)
-                    self._refresh_start_seconds = start_seconds
-        except (TimeoutError, WeightcastError) as error:
-            cause = str(error) or "no majority of the origins answered"
-            message = f"cannot find out whether model {name!r:.300} exists: {cause}"
+        if (task := self._next_refresh) is None:
+            task = self._next_refresh = asyncio.create_task(self._read_catalog())
+            self._refresh_tasks.add(task)
+            task.add_done_callback(self._refresh_tasks.discard)
+        await asyncio.wait([task])
+        if task.cancelled():
+            raise RequestRefusedError("this gateway is shutting down")
+        if (error := task.result()) is not None:
+            message = f"cannot find out whether model {name!r:.300} exists: {error}"
             raise RequestRefusedError(message) from error
+
+    async def _read_catalog(self) -> WeightcastError | None:
+        if earlier_tasks := self._refresh_tasks - {self._next_refresh}:
+            await asyncio.wait(earlier_tasks)
+        due_seconds = self._refresh_start_seconds + MIN_REFRESH_INTERVAL_SECONDS
+        await asyncio.sleep(max(0.0, due_seconds - time.monotonic()))
+        self._next_refresh, self._refresh_start_seconds = None, time.monotonic()
+        refresh = partial(self.catalog.refresh, REFRESH_TIMEOUT_SECONDS)
+        try:
+            await repeat_after_pause(refresh, REFRESH_TIMEOUT_SECONDS)
+        except WeightcastError as error:
+            return error
+        return None

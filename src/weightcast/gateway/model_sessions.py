@@ -1,7 +1,7 @@
 """One model's sessions, with the errors that a client of the gateway gets."""
 
-from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from collections.abc import AsyncIterator, Callable
+from contextlib import asynccontextmanager
 from hashlib import blake2b
 
 from msgspec.structs import replace
@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from weightcast.api.requests import SessionRequest
 from weightcast.api.trajectory import Trajectory, TrajectoryPin
 from weightcast.errors import (
+    ConnectionFailedError,
     ErrorCode,
     InvalidRequestError,
     LimitExceededError,
@@ -18,10 +19,14 @@ from weightcast.errors import (
 )
 from weightcast.fleet.view import FleetView
 from weightcast.gateway.archive_pins import ArchivePins
+from weightcast.gateway.wait_queue import WaitQueue
 from weightcast.sessions.client import SessionClient
 from weightcast.sessions.messages import SessionKind
 from weightcast.sessions.record import BLOCK_ID_BYTES, SessionRecord
 from weightcast.transport.persistent import OriginConnections
+
+# A reply resumes all of its calls in one loop iteration, which must not outlast the next timeout.
+MAX_CONCURRENT_CALL_COUNT = 4096
 
 
 class ModelSessions:
@@ -32,6 +37,10 @@ class ModelSessions:
     ) -> None:
         self._client = SessionClient(origins)
         self._check_not_revoked = check_not_revoked
+        self._queue = WaitQueue(MAX_CONCURRENT_CALL_COUNT)
+        self._call_count = 0
+        self._outage_call_count = 0  # When the last call that found no majority was sent.
+        self._outage_cause = ""
         self.archive_pins = ArchivePins(self._client, view)
 
     async def close(self) -> None:
@@ -40,7 +49,7 @@ class ModelSessions:
 
     async def create_session(self, pin: TrajectoryPin, request: SessionRequest) -> SessionRecord:
         self._check_not_revoked(pin.model_version)
-        with _convert_session_errors():
+        async with self._call_origins():
             return await self._client.create_session(
                 pin.model_version,
                 pin.model_digest,
@@ -62,12 +71,12 @@ class ModelSessions:
             header, block_id=block_id, kind=SessionKind.ARCHIVE_PIN, version=base_version, digest=""
         )
         record = replace(adapter_session, header=header)
-        with _convert_session_errors():
+        async with self._call_origins():
             await self._client.write_record(record, is_deleted=is_deleted)
 
     async def find_session(self, session_id: str) -> SessionRecord | None:
         """Return None for an unknown, deleted or expired session."""
-        with _convert_session_errors():
+        async with self._call_origins():
             return await self._client.get_session(session_id)
 
     async def get_session(self, session_id: str) -> SessionRecord:
@@ -77,7 +86,7 @@ class ModelSessions:
         return session
 
     async def delete_session(self, session_id: str) -> None:
-        with _convert_session_errors():
+        async with self._call_origins():
             was_open = await self._client.delete_session(session_id)
         if not was_open:
             raise _create_session_expired_error(session_id)
@@ -96,18 +105,27 @@ class ModelSessions:
                 code="invalid_resume_token",
             )
 
-
-@contextmanager
-def _convert_session_errors() -> Iterator[None]:
-    try:
-        yield
-    except InvalidRequestError:
-        raise
-    except WeightcastError as error:
-        code = (
-            ErrorCode.OVERLOADED if isinstance(error, LimitExceededError) else ErrorCode.NOT_READY
-        )
-        raise RequestRefusedError(str(error), code=code) from error
+    @asynccontextmanager
+    async def _call_origins(self) -> AsyncIterator[None]:
+        """A call that finds no majority also ends those that were queued when it was sent."""
+        call_number = self._call_count = self._call_count + 1
+        async with self._queue.take_turn():
+            if call_number <= self._outage_call_count:
+                raise RequestRefusedError(self._outage_cause, code=ErrorCode.NOT_READY)
+            call_count = self._call_count
+            try:
+                yield
+            except InvalidRequestError:
+                raise
+            except WeightcastError as error:
+                if (
+                    isinstance(error, ConnectionFailedError)
+                    and call_count > self._outage_call_count
+                ):
+                    self._outage_call_count, self._outage_cause = call_count, str(error)
+                is_limit = isinstance(error, LimitExceededError)
+                code = ErrorCode.OVERLOADED if is_limit else ErrorCode.NOT_READY
+                raise RequestRefusedError(str(error), code=code) from error
 
 
 def _create_session_expired_error(session_id: str) -> RequestAbortedError:

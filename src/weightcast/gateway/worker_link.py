@@ -62,6 +62,7 @@ class _Attempt:
     outcome: asyncio.Future[GenerationError | None]  # None on success.
     is_probe: bool
     start_seconds: float
+    on_admission: Callable[[], object]
     is_admitted: bool = False
     can_resume: bool = True
 
@@ -81,8 +82,9 @@ class WorkerLink:
         # Counted per check instead of read from a clock, so a pause of this process does not count
         # on the worker.
         self._silent_seconds = 0.0
-        self._unsent_seconds = 0.0
         self._idle_seconds = 0.0
+        # A ping follows the clock instead: an early one is harmless, and the worker has a timeout.
+        self._send_seconds = self._silence_start_seconds = get_boot_seconds()
         self._is_answer_due = True
         self._host_probe: HostProbe | None = None  # One per silence with requests.
         self._host_probe_end_seconds = math.inf  # In `_silent_seconds`.
@@ -96,7 +98,11 @@ class WorkerLink:
         return self._idle_seconds >= MAX_IDLE_SECONDS and self._worker.is_reachable
 
     async def run_attempt(
-        self, trajectory: Trajectory, is_probe: bool, wait_seconds: float
+        self,
+        trajectory: Trajectory,
+        is_probe: bool,
+        wait_seconds: float,
+        on_admission: Callable[[], object] = lambda: None,
     ) -> GenerationError | None:
         """Pin `trajectory` and add the worker's tokens to it; return why that ended early.
 
@@ -104,7 +110,7 @@ class WorkerLink:
         """
         attempt_id = next(self._attempt_ids)
         outcome = asyncio.get_running_loop().create_future()
-        attempt = _Attempt(trajectory, outcome, is_probe, get_boot_seconds())
+        attempt = _Attempt(trajectory, outcome, is_probe, get_boot_seconds(), on_admission)
         if is_probe:
             self._send(link.Probe(attempt_id))
         else:
@@ -112,6 +118,8 @@ class WorkerLink:
             interval_seconds = self._interval_seconds = self._pool.stream_interval_seconds
             is_streamed = trajectory.request.is_streamed
             self._send(link.Start(attempt_id, request, is_streamed, interval_seconds, wait_seconds))
+        if not self._attempts:
+            self._silence_start_seconds = attempt.start_seconds
         self._attempts[attempt_id] = attempt
         self._idle_seconds = 0.0
         self._pool.table.set_own_count(self._worker, len(self._attempts))
@@ -130,10 +138,13 @@ class WorkerLink:
             self._update_interval()
         else:
             self._idle_seconds += CHECK_INTERVAL_SECONDS
-        timeout_seconds = self._pool.worker_timeout_seconds
-        self._unsent_seconds += CHECK_INTERVAL_SECONDS
+        timeout_seconds, now_seconds = self._pool.worker_timeout_seconds, get_boot_seconds()
         if self._attempts or self._is_answer_due:
             self._silent_seconds += CHECK_INTERVAL_SECONDS
+        if self._attempts and not self._is_answer_due:
+            clock_seconds = min(now_seconds - self._silence_start_seconds, PING_DELAY_SECONDS)
+            self._silent_seconds = max(self._silent_seconds, clock_seconds)
+        unsent_seconds = now_seconds - self._send_seconds
         is_unused = not (self._worker.is_registered or self._attempts)
         if is_unused or self._silent_seconds > timeout_seconds:
             self._connection_task.cancel()
@@ -141,7 +152,7 @@ class WorkerLink:
             self._leave_silent_host()
         elif self._silent_seconds > max(timeout_seconds / 2, PING_TIMEOUT_SECONDS):
             self._pool.table.set_reachable(self._worker, False)  # Until it answers.
-        elif self._silent_seconds >= PING_DELAY_SECONDS or self._unsent_seconds > KEEPALIVE_SECONDS:
+        elif self._silent_seconds >= PING_DELAY_SECONDS or unsent_seconds > KEEPALIVE_SECONDS:
             self.request_answer()
 
     def request_answer(self) -> None:
@@ -175,6 +186,7 @@ class WorkerLink:
 
     def _reset_silence(self, is_answer_due: bool) -> None:
         self._silent_seconds, self._is_answer_due = 0.0, is_answer_due
+        self._silence_start_seconds = get_boot_seconds()
         if self._host_probe is not None:
             self._host_probe.cancel()
             self._host_probe = None
@@ -280,7 +292,7 @@ class WorkerLink:
             while True:
                 await self._send_event.wait()
                 self._send_event.clear()
-                self._unsent_seconds = 0.0
+                self._send_seconds = get_boot_seconds()
                 messages, self._outbox = self._outbox, []
                 await channel.send_messages(messages)
         except CONNECTION_ERRORS:
@@ -327,6 +339,7 @@ class WorkerLink:
             self._send(link.Cancel(message.attempt_id))
             return
         attempt.is_admitted = True
+        attempt.on_admission()
         if attempt.is_probe:
             self._end_attempt(message.attempt_id, None)
 

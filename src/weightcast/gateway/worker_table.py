@@ -87,6 +87,11 @@ class WorkerRecord:
         """The share of its capacity that it would use with one more request."""
         return (self.gateway_count + self.other_count + 1) / self.capacity
 
+    @property
+    def admitted_version(self) -> int:
+        """The version that a new request gets there, or 0 if it gets none."""
+        return self.serving_version if _ADMITTING in self.keys else 0
+
     def can_serve(self, version: int | None) -> bool:
         """Return whether it has capacity and holds `version`; with None, admits new requests."""
         key = _ADMITTING if version is None else ("holds", version)
@@ -203,6 +208,7 @@ class WorkerTable:
         self._remote_sets = _WorkerIndex(MAX_SAMPLE_COUNT) if zone else self._sets
         self._linked_workers = _WorkerSet()
         self._refusal_counts: Counter[str] = Counter()
+        self._version_counts: Counter[int] = Counter()  # Of workers, by `admitted_version`.
         self._causes: dict[str, str] = {}  # By the address of a host that reports a failure.
         self._unreachable_start_times: dict[WorkerRecord, float] = {}  # Of registered workers.
         self.on_holder: Callable[[int], object] = lambda version: None  # A version's first.
@@ -238,6 +244,10 @@ class WorkerTable:
         """Return whether an engine with one version keeps `version`; with 0, any old one."""
         return ("keeps", version) in self._sets
 
+    def has_worker_below(self, version: int) -> bool:
+        """Return whether a worker has yet to admit new requests on `version` or a newer one."""
+        return any(item < version for item in self._version_counts)
+
     def list_unreachable_addresses(self, version: int) -> tuple[str, ...]:
         """Return at most MAX_UNREACHABLE_WORKER_COUNT, the holders of `version` first."""
         workers = self._list_unreachable_workers()
@@ -265,6 +275,7 @@ class WorkerTable:
         self.loading_count -= sum(worker.is_loading for worker in previous_workers.values())
         self._reported_count -= sum(worker.reported_count for worker in previous_workers.values())
         self._refusal_counts.subtract(worker.refusal_code for worker in previous_workers.values())
+        self._version_counts -= Counter(item.admitted_version for item in previous_workers.values())
         self._causes.pop(host_address, None)
         if report is not None:
             if failures := report.list_failures():
@@ -280,6 +291,7 @@ class WorkerTable:
                 self._deadline_seconds = state.deadline_seconds or self._deadline_seconds
                 workers[address] = self.workers_by_position[worker.ring_position] = worker
                 self._refusal_counts[worker.refusal_code] += 1
+                self._version_counts[worker.admitted_version] += 1
                 self.loading_count += worker.is_loading
                 self._reported_count += worker.reported_count
                 self._update_index(worker)
