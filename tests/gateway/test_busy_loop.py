@@ -152,6 +152,27 @@ async def test_wait_for_a_worker_that_never_loads_the_min_version_ends_as_overlo
     assert await get_error_codes(trajectories[1:]) == {"overloaded"}
 
 
+async def test_new_request_for_an_adapter_is_refused_only_if_every_worker_is_full(fleet):
+    pin = TrajectoryPin(1, "digest", 0.0)
+    fleet.set_worker("worker:1", 1, capacity=1)
+    fleet.set_worker("worker:2", 2, capacity=1)
+    trajectories = await fleet.start_requests(3, pin, needs_admission=True)
+    assert not any(trajectory.is_done for trajectory in trajectories)
+    fleet.set_worker("worker:2", 1, capacity=1)
+    await fleet.run_polls()
+    assert fleet.admitted_requests == trajectories[:2]
+    assert await get_error_codes(trajectories[2:]) == {"overloaded"}
+
+
+@pytest.mark.parametrize("is_scheduled", [False, True])
+async def test_new_request_for_an_adapter_waits_only_for_a_scheduled_worker(fleet, is_scheduled):
+    pin, fleet.placement = TrajectoryPin(1, "digest", 0.0), VersionPlacement("", is_scheduled)
+    (trajectory,) = await fleet.start_requests(1, pin, needs_admission=True)
+    fleet.clock.return_value = RoutingLimits.admission_timeout_seconds
+    await fleet.run_polls()
+    assert trajectory.is_done != is_scheduled
+
+
 async def test_blocked_loop_does_not_count_toward_the_wait_for_a_min_version(fleet):
     fleet.set_worker("worker:1", 1, capacity=1)
     clock_task = asyncio.create_task(fleet.dispatcher.loop_clock.run())

@@ -14,11 +14,6 @@ def assert_no_violation(scenario: str, control_scenario: str, expected_property:
     assert result.violations == {}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the selection ignores the log")
-def test_gateway_serves_the_head_while_its_origin_is_cut_off_from_the_others():
-    assert_no_violation("followed_origin_lags", "other_origin_lags", "P4")
-
-
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="origins share no confirmations")
 def test_revocation_is_confirmed_if_two_hosts_lose_different_origins():
     assert_no_violation("hosts_lose_different_origins", "hosts_lose_one_origin", "liveness")

@@ -194,6 +194,30 @@ async def test_revoking_an_adapter_version_or_its_base_ends_its_requests(start_r
     assert [model.revoked_versions for model in weightcast.list_models()] == [[], [1], [1]]
 
 
+async def test_new_request_for_an_adapter_is_refused_without_a_worker(start_cluster, tmp_path):
+    start_cluster(origin_count=1, agent_count=0, gateway_count=0)
+    run = AdapterRun(tmp_path)
+    run.publish_adapter("math", ("default", run.publish_base().version))
+    async with weightcast.Client(admission_timeout_seconds=0.1) as client:
+        with pytest.raises(weightcast.RequestRefusedError):
+            await asyncio.wait_for(run.generate(client, "math"), 60)
+
+
+def test_fleet_is_not_ready_for_an_adapter_whose_base_is_revoked(start_run):
+    cluster, run = start_run(agent_count=1, gateway_count=1)
+    run.publish_adapter("math", ("default", 1))
+    run.publish_base()
+    weightcast.revoke_version(1)
+    (gateway,) = cluster.gateways
+    with weightcast.Publisher(model="math") as publisher:
+        with pytest.raises(weightcast.VersionRevokedError, match="version 1 of model 'default'"):
+            publisher.wait_for_fleet(1, timeout_seconds=120)
+        wait_until(lambda: "version_revoked" in send_request(cluster, gateway, "/health/math")[1])
+        run.publish_adapter("math", ("default", 2))
+        publisher.wait_for_fleet(1, timeout_seconds=120)
+    wait_until(lambda: send_request(cluster, gateway, "/health/math")[0] == 200)
+
+
 async def test_a_restore_ends_only_the_requests_on_lost_adapter_versions(start_run, tmp_path):
     cluster, run = start_run(agent_count=1, gateway_count=0, init_arguments=["--lease-seconds=3"])
     run.publish_adapter("math")

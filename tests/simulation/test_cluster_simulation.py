@@ -95,6 +95,11 @@ def test_each_request_with_a_session_of_another_model_is_refused():
     assert (result.violations, result.counts["gateway invalid_request"]) == ({}, 3)
 
 
+def test_gateway_serves_the_head_while_its_origin_is_cut_off_from_the_others():
+    results = run_simulations("followed_origin_lags", "other_origin_lags")
+    assert (len(results), get_violations(results)) == (2, {})
+
+
 @pytest.mark.parametrize("shard_index", range(SHARD_COUNT))
 def test_forced_interleavings_violate_nothing(shard_index: int):
     results = run_simulations(*(schedules := SCHEDULES[shard_index::SHARD_COUNT]))

@@ -6,8 +6,10 @@ import time
 import msgspec
 
 from weightcast.archive.client import ArchiveClient
+from weightcast.errors import VersionRevokedError
 from weightcast.fleet.timing import ORIGIN_REPLY_TIMEOUT_SECONDS
 from weightcast.fleet.view import FleetView
+from weightcast.format.version_key import VersionReference
 from weightcast.transport.persistent import OriginConnections
 
 POLL_INTERVAL_SECONDS = 0.02
@@ -34,6 +36,15 @@ class ReadAdapterHosts(msgspec.Struct, frozen=True):
 
 class AdapterHosts(msgspec.Struct, frozen=True):
     hosts: list[AdapterHost]
+
+
+def create_revoked_base_error(
+    model: str, version: int, base: VersionReference
+) -> VersionRevokedError:
+    return VersionRevokedError(
+        f"version {version} of model {model!r} needs version {base.version} of "
+        f"model {base.model!r}, which has been revoked"
+    )
 
 
 async def wait_for_adapter_hosts(

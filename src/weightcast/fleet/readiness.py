@@ -10,10 +10,10 @@ from dataclasses import dataclass, field
 
 from weightcast.config import ClusterConfig
 from weightcast.errors import ConfigurationError, OperationTimeoutError, VersionLoadError
-from weightcast.fleet.adapter_hosts import wait_for_adapter_hosts
+from weightcast.fleet.adapter_hosts import create_revoked_base_error, wait_for_adapter_hosts
 from weightcast.fleet.messages import HostReport
 from weightcast.fleet.replicas import find_standby_addresses
-from weightcast.fleet.timing import compute_silence_timeout
+from weightcast.fleet.timing import ORIGIN_REPLY_TIMEOUT_SECONDS, compute_silence_timeout
 from weightcast.fleet.view import FleetView
 from weightcast.log.client import LogClient
 from weightcast.system.runtime import wait_for_event
@@ -127,6 +127,8 @@ async def wait_for_fleet(
             view = FleetView(await stack.enter_async_context(base_origins))
             subject = f"version={base.version} of the base model {base.model!r}"
         stack.push_async_callback(cancel_tasks, [create_logged_task(view.run())])
+        if base is not None:
+            await _check_base_not_revoked(origins, base_origins, deadline)
         cause = await _wait_for_workers(
             view, base.version if base else version, subject, fraction, deadline
         )
@@ -137,6 +139,17 @@ async def wait_for_fleet(
             raise OperationTimeoutError(
                 f"{subject} did not reach {fraction=} within {timeout_seconds=}: {cause}"
             )
+
+
+async def _check_base_not_revoked(
+    origins: OriginConnections, base_origins: OriginConnections, deadline: float
+) -> None:
+    """New requests get the adapter's head, and no newer base can stand in for the head's."""
+    timeout_seconds = max(deadline - time.monotonic(), ORIGIN_REPLY_TIMEOUT_SECONDS)
+    head = await LogClient(origins).read_head(timeout_seconds=timeout_seconds)
+    versions = await LogClient(base_origins).read_revoked_versions(timeout_seconds=timeout_seconds)
+    if head is not None and head.base is not None and head.base.version in versions:
+        raise create_revoked_base_error(origins.config.model, head.version, head.base)
 
 
 async def _wait_for_workers(

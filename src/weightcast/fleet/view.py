@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import math
 import time
 from collections.abc import Callable
 
@@ -27,8 +28,10 @@ from weightcast.fleet.origin_selection import (
 )
 from weightcast.fleet.routing_table import merge_changes
 from weightcast.fleet.timing import compute_planner_timeout, compute_silence_timeout
-from weightcast.log.entry import ClusterSettings
+from weightcast.log.entry import ClusterSettings, get_version
+from weightcast.log.messages import LogNotice, PinLimit, WatchLog
 from weightcast.system.runtime import wait_for_event
+from weightcast.transport.connection import Connection
 from weightcast.transport.persistent import OriginConnections, PersistentConnection
 
 logger = logging.getLogger(__name__)
@@ -55,6 +58,8 @@ class FleetView:
         self.on_loads: Callable[[str, WorkerLoads], object] = lambda address, loads: None
         self.on_update: Callable[[], object] = lambda: None
         self._origins = origins
+        self._notices: dict[str, LogNotice] = {}  # By origin: its last, with all its revocations.
+        self._pin_limit: PinLimit | None = None
         self._planners: list[PersistentConnection] = []  # While it runs.
         self._update_seconds = time.monotonic()
         self._summaries: list[RosterSummary | None] = [None] * len(origins)
@@ -78,6 +83,13 @@ class FleetView:
         return self.age_seconds > POLL_WAIT_SECONDS + self._timeout_seconds
 
     @property
+    def enforced_pin_seconds(self) -> float:
+        """The age at which a pin ends. It is infinite until an origin has reported it."""
+        if self._pin_limit is not None:
+            return self._pin_limit.seconds
+        return self.settings.enforced_pin_seconds if self.settings else math.inf
+
+    @property
     def _timeout_seconds(self) -> float:
         host_counts = (summary.host_count for summary in self._summaries if summary)
         return compute_planner_timeout(max(host_counts, default=0))
@@ -85,6 +97,16 @@ class FleetView:
     def add_host_callback(self, callback: Callable[[str, HostReport | None], object]) -> None:
         """Call `callback(address, report)` for each change; `report` is None if the host left."""
         self._host_callbacks.append(callback)
+
+    def watch_log(self) -> None:
+        """Also take the head, the revocations and the limit on pins from every origin's notices.
+
+        The selected origin may be cut off from the others, and still have the complete roster.
+        """
+        self._origins.router.add(LogNotice, self._handle_notice)
+        message = WatchLog(is_primary=False)
+        for origin in self._origins:
+            origin.add_connect_callback(lambda connection: connection.send(message))
 
     def take_departures(self) -> list[HostReport]:
         """Return, once, the reports of the hosts that left just before the last snapshot."""
@@ -168,8 +190,28 @@ class FleetView:
     def _reset_cluster(self, cluster_id: str) -> None:
         self.cluster_id, self._cursor = cluster_id, ChangeCursor()
         self.head_version, self.revoked_versions, self.settings = 0, (), None
+        self._pin_limit = None
         for address in list(self.hosts):
             self._set_host(address, None)
+
+    def _handle_notice(self, connection: Connection, notice: LogNotice) -> None:
+        previous = self._notices.get(connection.peer)
+        if previous is not None and previous.cluster_id == notice.cluster_id:
+            versions = {*previous.revoked_versions, *notice.revoked_versions}
+            notice = replace(notice, revoked_versions=tuple(sorted(versions)))
+        self._notices[connection.peer] = notice
+        if self.settings is not None:  # Otherwise the first update applies it.
+            self._apply_notices()
+            self.on_update()
+
+    def _apply_notices(self) -> None:
+        notices = [item for item in self._notices.values() if item.cluster_id == self.cluster_id]
+        self._pin_limit = max((notice.pin_limit for notice in notices), default=None)
+        for notice in notices:
+            self.head_version = max(self.head_version, get_version(notice.head))
+            if notice.revoked_versions != self.revoked_versions:
+                versions = {*self.revoked_versions, *notice.revoked_versions}
+                self.revoked_versions = tuple(sorted(versions))
 
     def _apply_update(self, update: RouteUpdate) -> None:
         changes = merge_changes(update.snapshot, update.batches)
@@ -183,6 +225,7 @@ class FleetView:
         self.revoked_versions = log.revoked_versions
         candidates = filter(None, (log.settings, self.settings))  # That origin may be behind.
         self.settings = max(candidates, key=lambda item: item.pin_change_count, default=None)
+        self._apply_notices()
         if update.snapshot:
             self._departed_reports = update.departed_reports
             self._unconfirmed_addresses = set(self.hosts)

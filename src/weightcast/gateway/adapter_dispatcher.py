@@ -17,10 +17,10 @@ from weightcast.errors import (
     ModelNotFoundError,
     RequestAbortedError,
     RequestRefusedError,
-    VersionRevokedError,
     VersionUnavailableError,
     WeightcastError,
 )
+from weightcast.fleet.adapter_hosts import create_revoked_base_error
 from weightcast.format.version_key import VersionReference
 from weightcast.gateway.dispatcher import Dispatcher
 from weightcast.gateway.model_sessions import ModelSessions
@@ -179,10 +179,7 @@ class AdapterDispatcher:
                 raise VersionUnavailableError(f"version {pin.version} has no digest={pin.digest}")
         base_model, version, digest = entry.base
         if version in self.base.view.revoked_versions:
-            raise VersionRevokedError(
-                f"version {entry.version} of model {self._model!r} needs version {version} of "
-                f"model {base_model!r}, which has been revoked"
-            )
+            raise create_revoked_base_error(self._model, entry.version, entry.base)
         adapter = VersionReference(self._model, entry.version, entry.digest)
         return replace(pin, version=version, digest=digest, adapter=adapter, base_model=base_model)
 

@@ -423,10 +423,10 @@ class Dispatcher:
                 if last_error is None or last_error.code == ErrorCode.WORKER_LOST:
                     raise self.describe_refusal()
                 raise create_refusal(str(last_error), last_error.code)
-        elif self.view.settings and pin.age_seconds > self.view.settings.enforced_pin_seconds:
+        elif pin.age_seconds > self.view.enforced_pin_seconds:
             raise RequestAbortedError(
                 f"the pin on version {pin.version} is older than "
-                f"max_pin_seconds={self.view.settings.enforced_pin_seconds}, and it waited for a "
+                f"max_pin_seconds={self.view.enforced_pin_seconds}, and it waited for a "
                 f"worker with that version for {search.wait_seconds:.0f} s"
                 + "".join(
                     f"; {cause}" for cause in filter(None, [self.table.get_reported_cause()])
@@ -435,6 +435,8 @@ class Dispatcher:
             )
         else:
             self._require_placement(trajectory, elapsed_seconds, last_error, search)
+            if trajectory.needs_admission and not trajectory.is_evaluation:  # An adapter's.
+                self._require_free_worker(trajectory, elapsed_seconds, last_error, search)
         search.first_wait_seconds = min(search.first_wait_seconds, get_boot_seconds())
         self.waiting_count += 1
         try:
@@ -454,17 +456,37 @@ class Dispatcher:
         if (queue := search.queue) is None:
             key: Hashable = trajectory.request.constraint.min_weight_version
             if pin is not None:
-                request_kind = trajectory.is_evaluation, trajectory.needs_admission
+                request_kind = trajectory.is_evaluation, trajectory.needs_admission, bool(key)
                 key = pin.version, pin.digest, pin.engine_fingerprint, pin.adapter, request_kind
             queue = search.queue = self._queues.setdefault(key, _RequestQueue())
             queue.add_active_task()
         queue.scheduled_seconds = max(queue.scheduled_seconds, search.scheduled_seconds)
-        timeout_seconds = math.inf
-        if pin is not None and self.view.settings:
-            timeout_seconds = self.view.settings.enforced_pin_seconds - pin.age_seconds
+        timeout_seconds = self.view.enforced_pin_seconds - pin.age_seconds if pin else math.inf
         if has_waited := await queue.wait_for_turn(timeout_seconds, is_first=is_first):
             search.scheduled_seconds = queue.scheduled_seconds
         return has_waited
+
+    def _require_free_worker(
+        self,
+        trajectory: Trajectory,
+        elapsed_seconds: float,
+        last_error: GenerationError | None,
+        search: _Search,
+    ) -> None:
+        """Refuse a new, pinned request like any new one, unless it only waits for its version."""
+        if (worker := self.table.choose_worker(None)) is not None:
+            is_overloaded = last_error is not None and last_error.code == ErrorCode.OVERLOADED
+            expects_workers = self.table.has_worker_below(trajectory.get_pin().version)
+            if is_overloaded and worker.load > 1 and not expects_workers:
+                raise create_refusal(str(last_error), ErrorCode.OVERLOADED)
+            return
+        timeout_seconds = self._limits.admission_timeout_seconds
+        if trajectory.request.constraint.min_weight_version:
+            timeout_seconds = MIN_VERSION_TIMEOUT_SECONDS
+        unscheduled_seconds = self.loop_clock.get_seconds() - search.scheduled_seconds
+        is_scheduled = unscheduled_seconds < 2 * QUERY_INTERVAL_SECONDS
+        if elapsed_seconds >= timeout_seconds and not (is_scheduled or self.table.has_keeper()):
+            raise self.describe_refusal()
 
     def _request_holder(self, trajectory: Trajectory) -> VersionPlacement:
         pin = trajectory.get_pin()
@@ -546,6 +568,7 @@ async def open_dispatcher(
     config.require_secret("api_key")
     async with OriginConnections(config, Role.FLEET) as origins:
         dispatcher = Dispatcher(config, origins, limits, shared_state)
+        dispatcher.view.watch_log()
         try:
             yield dispatcher
         finally:

@@ -3,13 +3,15 @@
 import asyncio
 import math
 import time
+from collections.abc import Container
 from functools import partial
 from weakref import WeakValueDictionary
 
 from weightcast.api.responses import create_model_error
 from weightcast.catalog.client import ModelCatalog
 from weightcast.config import DEFAULT_MODEL
-from weightcast.errors import RequestRefusedError, WeightcastError
+from weightcast.errors import RequestRefusedError, VersionRevokedError, WeightcastError
+from weightcast.fleet.adapter_hosts import create_revoked_base_error
 from weightcast.gateway.loop_clock import LoopClock
 from weightcast.gateway.wait_queue import WaitQueue
 from weightcast.system.pause_retry import repeat_after_pause
@@ -72,6 +74,15 @@ class ModelResolver:
             await self.refresh_catalog(model)
             summary = self.catalog.models.get(model)
         return summary.head.base.model if summary and summary.head and summary.head.base else None
+
+    def find_revoked_base(
+        self, model: str, revoked_versions: Container[int]
+    ) -> VersionRevokedError | None:
+        """Return the error of new requests if `model` is an adapter whose base is among them."""
+        head = summary.head if (summary := self.catalog.models.get(model)) else None
+        if head is None or head.base is None or head.base.version not in revoked_versions:
+            return None
+        return create_revoked_base_error(model, head.version, head.base)
 
     async def wait_for_first_version(self, model: str, timeout_seconds: float) -> None:
         """Until then, nothing tells whether a named model is an adapter."""

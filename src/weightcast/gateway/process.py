@@ -191,7 +191,8 @@ class _GatewayRoutes:
         model = await pool.models.find_model(name or DEFAULT_MODEL)
         dispatcher = await pool.get_dispatcher(await pool.models.find_base_model(model) or model)
         return create_health_response(
-            await dispatcher.get_refusal(),
+            pool.models.find_revoked_base(model, dispatcher.view.revoked_versions)
+            or await dispatcher.get_refusal(),
             head_version=dispatcher.view.head_version,
             worker_count=dispatcher.table.worker_count,
             admitting_worker_count=dispatcher.table.admitting_count,

@@ -236,6 +236,7 @@ class Publisher:
         Raises VersionLoadError if their engines fail on it, or else OperationTimeoutError. Both
         give the workers' causes. A worker that drains or keeps an old version is not counted.
         For an adapter, that applies to its base, and the hosts that use it must have `version`.
+        Raises VersionRevokedError if the base of its newest version is revoked.
         """
         run_blocking(wait_for_fleet(self._config, version, fraction, timeout_seconds))
 
