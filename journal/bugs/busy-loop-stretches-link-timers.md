@@ -6,4 +6,5 @@
 - **Cause.** `WorkerLink.check_liveness` adds 0.25 s per check to its timers, and a check takes at least five loop iterations. The keepalive is due after 60 checks, but the worker closes a link that has received nothing for 60 s by its clock. So iterations of about 0.2 s lose every link that gets no new request. The silence of a worker is counted in the same way.
 - **Fix.** Pings follow the clock, because an early one does no harm: the keepalive, and the first ping of a silence. No link was lost in the rerun.
   The wait for the answer is still counted in checks. A plain asyncio loop reads 256 KiB per iteration, so a timeout by the clock would take a large frame or a backlog for silence. A hung host now costs five checks instead of eight.
-- **Test.** `test_busy_loop_pings_a_worker_before_that_closes_the_link`, `test_busy_loop_pings_a_silent_worker_in_its_first_check_and_awaits_the_answer`, and `request_busy_loop_loses_links.py` in `benchmarks/limits/`. `request_busy_loop_waits_for_hung_host.py` still fails, with 24 s against its limit of 20 s.
+- **Test.** `test_busy_loop_pings_a_worker_before_that_closes_the_link`, `test_busy_loop_pings_a_silent_worker_in_its_first_check_and_awaits_the_answer`, and `request_busy_loop_loses_links.py` in `benchmarks/limits/`. `request_busy_loop_waits_for_hung_host.py` still fails, with 24 s against its limit of 20 s, and `test_busy_loop_leaves_a_hung_worker_within_three_times_its_timeout` is its expected failure.
+  A timeout by the clock needs a count of the bytes that the link has received, which aiohttp does not expose.

@@ -212,8 +212,8 @@ async def test_cancelled_waiter_passes_its_turn_on(is_woken):
     assert second.done()
 
 
-@pytest.fixture
-async def idle_link(monkeypatch):
+@asynccontextmanager
+async def open_idle_link(monkeypatch):
     """Yield a link whose worker never answers, its channel, and its clock."""
     channel = Mock(send_messages=AsyncMock(), receive_messages=lambda _: asyncio.Event().wait())
 
@@ -230,9 +230,18 @@ async def idle_link(monkeypatch):
     table_worker.attempt_counts = pool.table.shared_state.get_attempt_counts(1)
     link = pool.get_link(table_worker)
     await run_loop_iterations()
-    assert link.is_connected
-    yield link, channel, clock
-    await pool.close()
+    try:
+        if not link.is_connected:
+            pytest.fail("the link has not connected")
+        yield link, channel, clock
+    finally:
+        await pool.close()
+
+
+@pytest.fixture
+async def idle_link(monkeypatch):
+    async with open_idle_link(monkeypatch) as parts:
+        yield parts
 
 
 async def test_busy_loop_pings_a_worker_before_that_closes_the_link(idle_link):
