@@ -1,6 +1,8 @@
 """Process mode and adapter mode on SGLang, and the servers that a worker refuses."""
 
+import asyncio
 import json
+import re
 import sys
 
 import pytest
@@ -8,6 +10,7 @@ import torch
 import transformers
 from safetensors.torch import save_file
 
+import weightcast
 from tests.support.external_engine import wait_for_engine_error
 from tests.support.host import install_version
 from tests.support.learner import (
@@ -19,7 +22,7 @@ from tests.support.learner import (
     save_edited_copy,
     wait_for_log,
 )
-from tests.support.lora import check_server_adapters
+from tests.support.lora import check_server_adapters, write_adapter
 from tests.support.server_fleet import START_TIMEOUT_SECONDS
 from tests.support.sglang_fleet import ADMIN_KEY, run_server, serve_checkpoint
 from tests.support.tiny_model import read_files
@@ -89,6 +92,19 @@ async def test_adapters_share_a_server_with_their_base(fleet, learner, tmp_path)
     await check_server_adapters(fleet, learner, tmp_path)
 
 
+async def test_adapter_for_a_layer_that_the_server_pads_is_refused(fleet, learner, tmp_path):
+    """With two ranks, the model's one key-value head is padded."""
+    await fleet.add_reloading_worker(*LORA_ARGUMENTS, "--lora-target-modules=all", "--tp-size=2")
+    await fleet.serve_directory(learner.save_step(0))
+    for module in ("q_proj", "o_proj", "down_proj"):
+        write_adapter(tmp_path / module, learner.model, 0, f".*{module}")
+        with weightcast.Publisher(model=module) as publisher:
+            await asyncio.to_thread(publisher.publish, tmp_path / module, base=("default", 1))
+        status, response = await fleet.api.complete(model=module, prompt=PROMPT, max_tokens=1)
+        assert status == (200 if module == "down_proj" else 400), response
+        assert status == 200 or re.search(f"{module}.*pads", response["error"]["message"])
+
+
 async def test_server_without_the_plugin_or_the_key_is_refused(
     host, open_executor, learner, monkeypatch
 ):
@@ -103,6 +119,7 @@ async def test_server_without_the_plugin_or_the_key_is_refused(
 
 LONG_ROPE = {"rope_type": "longrope", "rope_theta": 1e4, "original_max_position_embeddings": 512}
 LONG_ROPE |= {"short_factor": [1.0] * 16, "long_factor": [4.0] * 16}
+DENSE_LLAMA_4 = {"intermediate_size_mlp": 256, "interleave_moe_layer_step": 3}
 
 
 @pytest.mark.parametrize(
@@ -110,6 +127,7 @@ LONG_ROPE |= {"short_factor": [1.0] * 16, "long_factor": [4.0] * 16}
     [
         ("mistral", {"sliding_window": 16}, "transformers has 16.*--context-length of at most 16"),
         ("llama", {"rope_parameters": LONG_ROPE}, "long factors to short.*--context-length"),
+        ("llama4_text", DENSE_LLAMA_4, "Llama4ForCausalLM does not permute"),
     ],
 )
 async def test_model_that_differs_from_transformers_gets_no_request(

@@ -24,6 +24,7 @@ QUESTION = [{"role": "user", "content": "q"}]
 REPLY = [*QUESTION, {"role": "assistant", "content": "r"}]
 TEMPLATE = (
     "{{ reasoning_effort }}{% if tools %}<tool_call>{{ tools[0].function.name }}{% endif %}"
+    "{% if prints_tools and tools %}{{ tools | tojson }}{% endif %}"
     "{% for message in messages %}<{{ message.role }}>{{ message.content }}.{% endfor %}"
     "{% if add_generation_prompt %}<assistant>{% endif %}"
 )
@@ -203,6 +204,13 @@ async def test_chat_template_gets_the_requested_conversation(executor, learner):
         ),
     ]:
         assert await render_chat(executor, learner, **fields) == expected_prompt, fields
+
+
+async def test_chat_template_gets_tools_unchanged(executor, learner):
+    tools = [{"function": {"name": "f"}, "type": "function"}]
+    fields = {"messages": QUESTION, "tools": tools, "chat_template_kwargs": {"prints_tools": True}}
+    expected_prompt = f"<tool_call>f{json.dumps(tools)}<user>q.<assistant>"
+    assert await render_chat(executor, learner, **fields) == expected_prompt
 
 
 async def test_update_under_load_hands_off_and_leaves_no_stale_prefix(host, executor, learner):

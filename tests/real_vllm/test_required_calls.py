@@ -25,14 +25,37 @@ async def test_required_calls_follow_the_format_of_the_template(tmp_path):
         tokenizer = transformers.AutoTokenizer.from_pretrained(tmp_path)
         await check_required_calls(fleet.api, tokenizer.decode)
 
-        function = {"name": "f", "return": {"type": "integer"}}  # As from `get_json_schema`.
-        chat = {"tools": [{"type": "function", "function": function}]}
-        messages = [{"role": "user", "content": "q"}]
-        arguments = {"instruction": "<tool_call>", "prints_tools": True}
-        body = {"messages": messages, "chat_template_kwargs": arguments, **chat}
-        body |= {"max_tokens": 1, "return_token_ids": True}
-        status, response = await fleet.api.call("POST", "/v1/chat/completions", json=body)
-        assert status == 200, response
-        assert response["prompt_token_ids"] == tokenizer.apply_chat_template(
-            messages, add_generation_prompt=True, return_dict=False, **chat, **arguments
-        )
+        parameters = {"type": "object", "properties": {"b": {"type": "string"}, "a": {}}}
+        for function in (
+            {"name": "f", "return": {"type": "integer"}},  # As from `get_json_schema`.
+            {"name": "f"},
+            {"parameters": parameters, "strict": True, "description": "d", "name": "f"},
+        ):
+            chat = {"tools": [{"function": function, "type": "function"}]}
+            messages = [{"role": "user", "content": "q"}]
+            arguments = {"instruction": "<tool_call>", "prints_tools": True}
+            body = {"messages": messages, "chat_template_kwargs": arguments, **chat}
+            body |= {"max_tokens": 1, "return_token_ids": True}
+            status, response = await fleet.api.call("POST", "/v1/chat/completions", json=body)
+            assert status == 200, response
+            assert response["prompt_token_ids"] == tokenizer.apply_chat_template(
+                messages, add_generation_prompt=True, return_dict=False, **chat, **arguments
+            )
+
+
+@pytest.mark.timeout(560)
+@pytest.mark.xfail(strict=True, reason="vLLM reorders the keys of `tool_calls`")
+async def test_template_gets_earlier_calls_unchanged(tmp_path):
+    learner = Learner(tmp_path, transformers.LlamaConfig(**SETTINGS))
+    template = "{{ messages[0].content }}{{ messages[1].tool_calls[0].function | tojson }}"
+    (tmp_path / "chat_template.jinja").write_text(template)
+    async with open_vllm_fleet() as fleet:
+        arguments = ("--model={directory}", "--served-model-name={name}", "--uds={socket}")
+        command = [*VLLM_COMMAND, *VLLM_ARGUMENTS, *PLUGIN_ARGUMENTS, *arguments]
+        await fleet.add_worker("--server-command", shlex.join(command))
+        await fleet.serve_directory(learner.save_step(0))
+        call = {"id": "c", "type": "function", "function": {"name": "f", "arguments": "{}"}}
+        messages = [{"role": "user", "content": "q"}, {"role": "assistant", "tool_calls": [call]}]
+        _, response = await fleet.api.call("POST", "/tokenize", json={"messages": messages})
+    prompt = transformers.AutoTokenizer.from_pretrained(tmp_path).decode(response["tokens"])
+    assert prompt == 'q{"name": "f", "arguments": {}}'

@@ -59,7 +59,8 @@ def write_tiny_gguf(
         + [gguf.TokenType.BYTE] * (len(byte_tokens) - 1)
         + [gguf.TokenType.NORMAL] * len(text_tokens)
     )
-    writer.add_chat_template(chat_template)
+    if chat_template:
+        writer.add_chat_template(chat_template)
     generator = np.random.default_rng(seed)
 
     def create_matrix(row_count: int, column_count: int = _WIDTH) -> np.ndarray:

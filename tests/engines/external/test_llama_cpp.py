@@ -458,6 +458,13 @@ async def test_chat_prompt_is_that_of_the_learner(tmp_path, host, executor):
         assert chat.prompt_details == expected.prompt_details is not None, chat.message
 
 
+async def test_model_without_a_chat_template_refuses_chats(tmp_path, host, executor):
+    await install_model(host, executor, 1, write_tiny_gguf(tmp_path / "1", 1, chat_template=""))
+    chat = await complete_request(executor, "", 1, messages=[{"role": "user", "content": "a"}])
+    assert "has no chat template" in chat.message and not chat.token_ids
+    assert (await complete_request(executor, "a", 1)).token_ids
+
+
 async def test_masks_and_biases_change_no_logprob(tmp_path, host, executor):
     await install_model(host, executor, 1, write_tiny_gguf(tmp_path / "1", 1))
     token_id = 3 + ord("7")

@@ -204,6 +204,7 @@ def test_tool_keys_that_the_server_omits_from_the_prompt_are_refused():
     [
         {"type": "function", "function": {"name": "f", "return": {"type": "string"}}},
         {"type": "function", "function": {"name": "f"}, "examples": ["f()"]},
+        {"function": {"parameters": {}, "name": "f"}, "type": "function"},  # It would reorder them.
     ],
 )
 async def test_template_of_vllm_gets_the_tool_keys_that_the_server_drops(tool):

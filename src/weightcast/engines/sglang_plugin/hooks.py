@@ -7,6 +7,7 @@ from sglang.srt.plugins.hook_registry import HookRegistry, HookType
 
 from weightcast.engines.rank.signatures import check_signatures
 from weightcast.engines.releases import check_release
+from weightcast.engines.sglang_plugin.chat import select_prompt_tools
 from weightcast.engines.sglang_plugin.listener import add_unix_listener
 from weightcast.engines.sglang_plugin.loader import RankLoader
 from weightcast.engines.sglang_plugin.protocol import SOCKET_VARIABLE
@@ -16,6 +17,7 @@ _LOADER = "srt.model_loader.loader:DefaultModelLoader"
 _RUNNER = "srt.model_executor.runner.base_runner:BaseRunner"
 _UPDATER = "srt.managers.scheduler_components.weight_updater:SchedulerWeightUpdaterManager"
 _SOCKETS = "srt.entrypoints.http_server:_reserved_sockets"
+_TOOLS = "srt.entrypoints.openai.serving_chat:OpenAIServingChat._prompt_tools"
 _SIGNATURES = {
     f"{_LOADER}.load_weights": "self model model_config device_config",
     f"{_LOADER}.load_weights_only": "model weights target_device",
@@ -27,6 +29,7 @@ _SIGNATURES = {
     f"{_UPDATER}.check_weights": "self recv_req",
     f"{_UPDATER}._select_runners": "self selector",
     _SOCKETS: "config reserved_socket",
+    _TOOLS: "self request",
 }
 
 
@@ -39,6 +42,7 @@ def register_hooks() -> None:
         f"{_LOADER}.load_weights": loader.load_weights,
         f"{_RUNNER}.warmup": loader.warm_up_runner,
         f"{_UPDATER}.check_weights": SglangHandler(loader).check_weights,
+        _TOOLS: select_prompt_tools,
     }
     if SOCKET_VARIABLE in os.environ:
         hooks[_SOCKETS] = add_unix_listener

@@ -7,6 +7,7 @@ from sglang.srt.runtime_context import get_model
 
 from weightcast.engines.rank.model_settings import check_long_rope, check_window, refuse_overrides
 from weightcast.engines.transformers.config import get_uniform_window, list_layer_windows
+from weightcast.errors import ConfigurationError
 
 _LENGTH_OPTION = "--context-length"
 
@@ -18,6 +19,11 @@ def check_model_settings(model: Any, model_config: Any) -> None:
             "--decrypted-config-file": get_model().decrypted_config_file,
         }
     )
+    if type(model).__module__ == "sglang.srt.models.llama4":
+        raise ConfigurationError(
+            "SGLang's Llama4ForCausalLM does not permute q_proj and k_proj for its rotary "
+            "embedding, so it computes another model: use vLLM or the transformers engine"
+        )
     config, max_length = model_config.hf_text_config, model_config.context_len
     layers = {
         name: module

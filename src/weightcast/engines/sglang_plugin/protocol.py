@@ -11,6 +11,7 @@ SOCKET_VARIABLE = "WEIGHTCAST_SGLANG_SOCKET"
 # plugins refuses data parallelism and repeats the post-processing, and its RPC needs idle stages.
 QUERY_ACTION = "weightcast_query"
 UPDATE_ACTION = "weightcast_update"
+TOOLS_ARGUMENT = "weightcast_tools"  # Of `chat_template_kwargs`. The server does not parse it.
 
 
 def add_sglang_variables(environment: dict[str, str]) -> dict[str, str]:

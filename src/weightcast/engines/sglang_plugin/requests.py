@@ -34,6 +34,17 @@ def _has_head_batches(backend: Any) -> bool:
     return method is not LoRABackendLmHeadMixing._prepare_lm_head_batch_info
 
 
+def _list_padded_names(model: Any, config: Any) -> list[str]:
+    """On the CPU, SGLang pads these layers but not their factors, and its scheduler then ends."""
+    sizes, modules = vars(config), set()
+    head_count = sizes.get("original_num_attention_heads")
+    if head_count is not None and head_count != config.num_attention_heads:
+        modules |= {"kv_b_proj", "o_proj", "q_b_proj", "q_proj", "qkv_proj"}
+    if any(name.startswith("original_") and "intermediate_size" in name for name in sizes):
+        modules |= {"down_proj", "gate_up_proj"}
+    return [name for name, _ in model.named_parameters() if modules.intersection(name.split("."))]
+
+
 class SglangHandler(RankHandler):
     def __init__(self, loader: RankLoader) -> None:
         super().__init__()
@@ -62,8 +73,10 @@ class SglangHandler(RankHandler):
         return self._loader.mapping
 
     def list_unadapted_names(self) -> list[str]:
-        model = self._updater.tp_worker.model_runner.model
+        runner = self._updater.tp_worker.model_runner
+        model = runner.model
         names = list_unwrapped_names(model, BaseLayerWithLoRA)
+        names += _list_padded_names(model, runner.model_config.hf_text_config)
         layers = (module for module in model.modules() if isinstance(module, BaseLayerWithLoRA))
         if not all(_has_head_batches(layer.lora_backend) for layer in layers):
             names.append("lm_head.weight")

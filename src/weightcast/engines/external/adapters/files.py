@@ -180,5 +180,6 @@ def _check_modules_adapted(modules: Collection[str], unadapted_names: Collection
             "start it with --enable-lora, and without --lora-target-modules or with these modules. "
             "These need merged weights: a module whose rows the server's loader permutes; "
             "on vLLM, lm_head, kv_b_proj, and k_proj with attention_k_eq_v; "
-            "on SGLang, lm_head with a --lora-backend such as torch_native"
+            "on SGLang, lm_head with a --lora-backend such as torch_native, and a layer that it "
+            "pads on the CPU, as when --tp-size does not divide num_key_value_heads"
         )

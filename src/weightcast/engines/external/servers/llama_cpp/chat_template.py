@@ -14,6 +14,13 @@ from weightcast.errors import InvalidRequestError
 
 _RESERVED_VARIABLES = ("add_generation_prompt", "messages", "tools")
 _END_MARKER = "CONTINUE_FINAL_MESSAGE_TAG "  # Its space shows whether the template trims content.
+# The server reports it for a file without a template, and for `--chat-template chatml`.
+_FALLBACK_TEMPLATE = """{%- for message in messages -%}
+  {{- '<|im_start|>' + message.role + '\n' + message.content + '<|im_end|>\n' -}}
+{%- endfor -%}
+{%- if add_generation_prompt -%}
+  {{- '<|im_start|>assistant\n' -}}
+{%- endif -%}"""
 
 
 class ChatTemplates(NamedTuple):
@@ -32,6 +39,11 @@ class ChatTemplates(NamedTuple):
         source = self.tool_use if self.tool_use and "tools" in chat else self.default
         if "messages" not in source:
             raise InvalidRequestError(f"the chat template {source!r:.80} is no Jinja template")
+        if source == _FALLBACK_TEMPLATE:
+            raise InvalidRequestError(
+                "the model has no chat template, and llama.cpp substitutes ChatML: add "
+                "tokenizer.chat_template to the GGUF file, or pass --chat-template-file"
+            )
         try:
             text: str = _compile_template(source).render(
                 {"documents": None, **self.variables, **variables},

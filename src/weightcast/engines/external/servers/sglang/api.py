@@ -27,6 +27,7 @@ from weightcast.engines.external.servers.sglang.generate import (
 from weightcast.engines.external.servers.sglang.weights import SglangWeightControl
 from weightcast.engines.interface import PromptDetails
 from weightcast.engines.releases import check_release
+from weightcast.engines.sglang_plugin.protocol import TOOLS_ARGUMENT
 from weightcast.errors import InvalidRequestError
 
 # It has status 500, although the request is the cause, as with a reserved template argument.
@@ -126,6 +127,9 @@ class SglangApi(ReloadableServerApi):
         return chat
 
     async def apply_chat_template(self, chat: dict[str, Any]) -> list[int]:
+        if "tools" in chat:
+            arguments = chat.get("chat_template_kwargs", {}) | {TOOLS_ARGUMENT: chat["tools"]}
+            chat = chat | {"chat_template_kwargs": arguments}
         try:
             return await super().apply_chat_template(chat)
         except ServerError as error:

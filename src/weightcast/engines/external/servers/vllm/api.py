@@ -10,11 +10,7 @@ import numpy
 
 from weightcast.engines.chat import decode_tool_arguments
 from weightcast.engines.external.client import ServerError
-from weightcast.engines.external.nested_fields import (
-    RESPONSE_FORMAT_KEYS,
-    TOOL_KEYS,
-    find_unapplied_keys,
-)
+from weightcast.engines.external.nested_fields import RESPONSE_FORMAT_KEYS
 from weightcast.engines.external.server_api import (
     ReloadableServerApi,
     ServerApi,
@@ -119,8 +115,9 @@ class VllmApi(ReloadableServerApi):
         return super().adapt_chat(chat, ends_with_reply)
 
     async def apply_chat_template(self, chat: dict[str, Any]) -> list[int]:
-        if any(find_unapplied_keys("tools", chat.get("tools"), TOOL_KEYS)):
-            # This variable replaces the server's copy of `tools`, which lacks those keys.
+        if "tools" in chat:
+            # This variable replaces the server's copy of `tools`, in which keys are reordered,
+            # added and dropped.
             arguments = {"tools": chat["tools"]} | chat.get("chat_template_kwargs", {})
             chat = chat | {"chat_template_kwargs": arguments}
         return await super().apply_chat_template(chat)
