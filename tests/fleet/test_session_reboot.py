@@ -1,21 +1,22 @@
-"""One origin's wall clock neither ends nor revives a session after a reboot."""
+"""After a reboot, wall clocks revive no session, and end none early while one is right."""
 
 import asyncio
 import time
-from contextlib import asynccontextmanager
+from contextlib import asynccontextmanager, contextmanager
 from types import SimpleNamespace
 from unittest import mock
 
 import pytest
+from msgspec.structs import replace
 
 from tests.fleet.test_session_faults import SETTINGS, LocalOrigin
 from tests.support.cluster import wait_until_async
 from weightcast.errors import NotReadyError
 from weightcast.fleet.messages import ChangeCursor
+from weightcast.origin.fleet import session_service
 from weightcast.origin.fleet.session_service import SessionService
 from weightcast.sessions import file as session_file
 from weightcast.sessions.messages import BlockHeader, SessionBatch, SessionBlock, SessionKind
-from weightcast.sessions.start_times import is_clock_outvoted
 from weightcast.system.runtime import get_boot_seconds
 from weightcast.system.tasks import cancel_tasks
 from weightcast.transport.router import Router
@@ -31,22 +32,36 @@ def create_block(block_id, deleted=b""):
     return SessionBlock(header, b"\3", deleted)
 
 
-class RebootedOrigin(LocalOrigin):
-    """It starts from a disk with `blocks`, with a wall clock that is `offset_seconds` ahead."""
+@contextmanager
+def simulate_boot(boot_id, offset_seconds=0):
+    """The wall clock is `offset_seconds` ahead, as it also is after an outage of that length."""
+    clock = SimpleNamespace(time=lambda: time.time() + offset_seconds)
+    with mock.patch.multiple(session_file, time=clock, read_boot_id=lambda: boot_id):
+        yield
 
+
+def write_disk(directory, blocks):
+    directory.mkdir()
+    file = session_file.SessionFile(directory)
+    file.write_blocks(blocks, range(len(blocks)))
+    file.close()
+
+
+class RebootedOrigin(LocalOrigin):
     address = "origin"
 
     def __init__(self):
-        self.router, self.is_reachable = Router(), True
+        self.is_reachable = True
+
+    def start_service(self, directory, peers):
+        self.router = Router()
+        self.service = SessionService(directory, self.router, peers, lambda: SETTINGS, int)
 
     def load_disk(self, directory, peers, blocks, offset_seconds):
-        directory.mkdir()
-        file = session_file.SessionFile(directory)
-        file.write_blocks(blocks, range(len(blocks)))
-        file.close()
-        clock = SimpleNamespace(time=lambda: time.time() + offset_seconds)
-        with mock.patch.multiple(session_file, time=clock, read_boot_id=lambda: "another boot"):
-            self.service = SessionService(directory, self.router, peers, lambda: SETTINGS, int)
+        """Start from a disk with `blocks`, with a wall clock that is `offset_seconds` ahead."""
+        write_disk(directory, blocks)
+        with simulate_boot("another boot", offset_seconds):
+            self.start_service(directory, peers)
 
     async def read_session(self, block_id, index=0):
         """Return the session's age and whether it is deleted, or None."""
@@ -60,10 +75,50 @@ def create_origins(directory, disks, offset_seconds, are_peers_running):
     origins = [RebootedOrigin() for _ in disks]
     for index, (origin, blocks) in enumerate(zip(origins, disks, strict=True)):
         peers = [peer for peer in origins if peer is not origin]
-        origin.load_disk(directory / str(index), peers, blocks, 0 if index else offset_seconds)
         if index and are_peers_running:
+            write_disk(directory / str(index), blocks)
+            origin.start_service(directory / str(index), peers)
             origin.service.has_caught_up.set()
+        else:
+            origin.load_disk(directory / str(index), peers, blocks, 0 if index else offset_seconds)
     return origins
+
+
+def boot_machines(directory, boot_name, clock_offsets):
+    """Start an origin with a boot ID of its own for each wall clock in `clock_offsets`."""
+    origins = [RebootedOrigin() for _ in clock_offsets]
+    for index, (origin, offset_seconds) in enumerate(zip(origins, clock_offsets, strict=True)):
+        (directory / str(index)).mkdir(exist_ok=True)
+        with simulate_boot(f"{boot_name} {index}", offset_seconds):
+            peers = [peer for peer in origins if peer is not origin]
+            origin.start_service(directory / str(index), peers)
+    return origins
+
+
+async def store_sessions(directory, disks, clock_offsets):
+    """Run a first boot, in which each origin saves its blocks of `disks` by its wall clock."""
+    origins = boot_machines(directory, "first boot", clock_offsets)
+    async with copy_sessions(origins):
+        pass
+    for origin, blocks, offset_seconds in zip(origins, disks, clock_offsets, strict=True):
+        await origin.call(SessionBatch(SETTINGS.cluster_id, [], blocks), None)
+        with simulate_boot("", offset_seconds):
+            await origin.service._save_changes()
+        origin.service._file.close()
+    return origins
+
+
+async def read_after_reboot(directory, clock_offsets, boot_name="second boot"):
+    """Return each origin's copy of the session "a", after each has saved its dates."""
+    origins = boot_machines(directory, boot_name, clock_offsets)
+    async with copy_sessions(origins):
+        for origin in origins:
+            await origin.service._save_changes()
+        return [await origin.read_session("a") for origin in origins]
+
+
+def create_expected_session(outage_seconds=0):
+    return pytest.approx(AGE_SECONDS + outage_seconds, abs=ERROR_SECONDS), False
 
 
 @asynccontextmanager
@@ -127,14 +182,12 @@ async def test_one_wrong_clock_does_not_date_a_session_with_two_copies(
 
 
 async def test_clock_that_is_behind_revives_no_session_after_a_reboot_of_every_origin(tmp_path):
-    """The session has expired in the outage, so the other origins have removed it."""
-    origins = create_origins(tmp_path, [[create_block("a")], [], []], -(10**6), False)
-    async with copy_sessions(origins):
-        assert [await origin.read_session("a") for origin in origins] == [None] * 3
+    """The session has expired in the outage."""
+    await store_sessions(tmp_path, [[create_block("a")], [], []], [0] * 3)
+    assert await read_after_reboot(tmp_path, [-(10**6), 10**6, 10**6]) == [None] * 3
 
 
 async def test_clocks_that_are_corrected_after_the_start_lose_no_session(tmp_path):
-    """Each of the two holders would be outvoted by the other's corrected clock."""
     origins, block = [RebootedOrigin() for _ in range(3)], create_block("a")
     for index, offset_seconds in enumerate([-100, 100, 0]):
         peers = [peer for peer in origins if peer is not origins[index]]
@@ -147,7 +200,6 @@ async def test_clocks_that_are_corrected_after_the_start_lose_no_session(tmp_pat
 
 
 async def test_clocks_that_have_been_corrected_outvote_no_clock(tmp_path):
-    """Two origins have removed the session at their start, so the third has its only copy."""
     origins, block = [RebootedOrigin() for _ in range(3)], create_block("a")
     for index, offset_seconds in enumerate([10**6, 10**6, 0]):
         peers = [peer for peer in origins if peer is not origins[index]]
@@ -158,16 +210,56 @@ async def test_clocks_that_have_been_corrected_outvote_no_clock(tmp_path):
             assert await origin.read_session("a") == (expected_age, False)
 
 
-@pytest.mark.parametrize(
-    ("peer_offsets", "expected_result"),
-    [
-        ([], None),
-        ([1.0], False),
-        ([100.0], None),
-        ([100.0, 101.0], True),
-        ([-100.0, 100.0], False),  # Otherwise two origins would discard their sessions.
-        ([4.0, 8.0], False),
-    ],
-)
-def test_only_a_majority_that_agrees_outvotes_a_clock(peer_offsets, expected_result):
-    assert is_clock_outvoted(peer_offsets, origin_count=3) is expected_result
+@pytest.mark.parametrize("error_seconds", [20_000, 10**6])
+@pytest.mark.parametrize(("origin_count", "copy_count"), [(3, 2), (3, 3), (5, 3)])
+async def test_one_right_clock_dates_sessions_although_a_majority_stays_ahead(
+    tmp_path, origin_count, copy_count, error_seconds
+):
+    disks = [[create_block("a")]] * copy_count + [[]] * (origin_count - copy_count)
+    await store_sessions(tmp_path, disks, [0] * origin_count)
+    clock_offsets = [5000 + error_seconds] * (origin_count - 1) + [5000]
+    sessions = await read_after_reboot(tmp_path, clock_offsets)
+    assert sessions == [create_expected_session(5000)] * origin_count
+
+
+@pytest.mark.parametrize("error_seconds", [-20_000, 20_000])
+async def test_clock_that_was_wrong_before_a_reboot_dates_no_session_with_two_copies(
+    tmp_path, error_seconds
+):
+    await store_sessions(tmp_path, [[create_block("a")]] * 2 + [[]], [error_seconds, 0, 0])
+    assert await read_after_reboot(tmp_path, [5000] * 3) == [create_expected_session(5000)] * 3
+
+
+@pytest.mark.parametrize("index", [0, 1])
+async def test_copies_of_an_earlier_release_take_the_later_start(tmp_path, index):
+    """Such disks do not name each other's clocks."""
+    block = create_block("a")
+    disks = [[block], [block], []]
+    disks[index] = [replace(block, header=block.header.shift_clock(-20_000))]
+    for disk_index, blocks in enumerate(disks):
+        with simulate_boot(f"first boot {disk_index}"):
+            write_disk(tmp_path / str(disk_index), blocks)
+    assert await read_after_reboot(tmp_path, [0] * 3) == [create_expected_session()] * 3
+
+
+async def test_outage_counts_once_across_two_reboots(tmp_path):
+    await store_sessions(tmp_path, [[create_block("a")]] * 3, [0] * 3)
+    assert await read_after_reboot(tmp_path, [5000] * 3) == [create_expected_session(5000)] * 3
+    sessions = await read_after_reboot(tmp_path, [3000] * 3, "third boot")
+    assert sessions == [create_expected_session(8000)] * 3
+
+
+async def test_stopped_clocks_revive_no_session_that_expired_while_its_origin_was_down(
+    tmp_path, monkeypatch
+):
+    origins = await store_sessions(tmp_path, [[create_block("a")]] * 3, [0] * 3)
+    for module in (session_service, session_file):
+        monkeypatch.setattr(module, "get_boot_seconds", lambda: get_boot_seconds() + 10**6)
+    for service in (origin.service for origin in origins[1:]):
+        service._needs_save.clear()
+        service._merge_blocks([], 0.0)
+        assert not service._store.block_count
+        assert service._needs_save.is_set()
+        await service._save_changes()
+        service._file.close()
+    assert await read_after_reboot(tmp_path, [0] * 3) == [None] * 3

@@ -49,14 +49,28 @@ class SessionBlock(msgspec.Struct, frozen=True, array_like=True, gc=False):
     deleted: _Bitmap
 
 
+class ClockOffset(msgspec.Struct, frozen=True, array_like=True):
+    """Another boot's clock minus this one, as if that clock had never stopped."""
+
+    min_seconds: float  # Omits any time that no boot clock has measured.
+    wall_seconds: float | None  # With that time by a wall clock. None if that has gone backward.
+
+    def shift_clock(self, offset_seconds: float) -> "ClockOffset":
+        wall_seconds = None if self.wall_seconds is None else self.wall_seconds + offset_seconds
+        return ClockOffset(self.min_seconds + offset_seconds, wall_seconds)
+
+
 class ReadSessionClock(msgspec.Struct, frozen=True):
     """Precedes the first write on a connection. It also dates resume tokens."""
+
+    include_offsets: bool = False  # For an origin that has rebooted.
 
 
 class SessionClock(msgspec.Struct, frozen=True):
     boot_seconds: float
     boot_id: str = ""
-    unix_seconds: float | None = None  # None after a step, or from an earlier release.
+    offsets: dict[str, ClockOffset] = {}  # By boot ID.
+    has_caught_up: bool = False
 
 
 class SessionBatch(msgspec.Struct, frozen=True, array_like=True):
@@ -102,3 +116,4 @@ class SessionChanges(msgspec.Struct, frozen=True):
     has_more: bool
     has_caught_up: bool
     boot_seconds: float
+    boot_id: str = ""

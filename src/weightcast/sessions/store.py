@@ -3,7 +3,7 @@
 import heapq
 import secrets
 from collections import Counter
-from collections.abc import KeysView, Mapping
+from collections.abc import Iterable
 from itertools import islice
 
 from weightcast.fleet.messages import ChangeCursor
@@ -17,6 +17,7 @@ MAX_BLOCK_COUNT = 1_000_000  # A block counts until its lifetime and the grace p
 # How long a block outlives its sessions. It must exceed the difference between the ages that two
 # origins have for one block, which the timeouts of their calls limit to a few seconds.
 TOMBSTONE_GRACE_SECONDS = 60.0
+MAX_COPY_ERROR_SECONDS = 5.0  # The timeouts of the calls that copy a block permit this difference.
 MAX_CHANGES_PER_BLOCK = 4  # Bounds the change log, and the file that stores it.
 
 
@@ -32,6 +33,7 @@ class SessionStore:
         self.evaluation_counts: Counter[int] = Counter()  # Only evaluations and archive pins.
         self.first_sequence = 0
         self.next_sequence = 0
+        self.expiry_count = 0  # Of blocks, since the start.
         self._counters = {
             SessionKind.TRAINING: (self.open_counts, self.training_counts),
             SessionKind.EVALUATION: (self.open_counts, self.evaluation_counts),
@@ -49,10 +51,6 @@ class SessionStore:
     @property
     def block_count(self) -> int:
         return len(self._blocks)
-
-    @property
-    def block_ids(self) -> KeysView[str]:
-        return self._sequences.keys()
 
     @property
     def cursor(self) -> ChangeCursor:
@@ -101,11 +99,17 @@ class SessionStore:
             return block.header, False
         return None
 
-    def get_start_seconds(self, block_id: str) -> float:
-        return self._blocks[self._sequences[block_id]].header.start_seconds
-
-    def replace_start_times(self, start_times: Mapping[str, float | None]) -> None:
-        """Date the blocks with these IDs again, even expired ones. None removes a block."""
+    def merge_later_blocks(self, items: Iterable[tuple[SessionBlock, float]]) -> None:
+        """Like `merge_block` for each item, but copies with different starts take the later."""
+        start_times: dict[str, float] = {}
+        for block, offset_seconds in items:
+            self.merge_block(block, offset_seconds)
+            block_id, start_seconds = block.header.block_id, block.header.start_seconds
+            stored_seconds = self._blocks[self._sequences[block_id]].header.start_seconds
+            if start_seconds + offset_seconds - stored_seconds > MAX_COPY_ERROR_SECONDS:
+                start_times[block_id] = start_seconds + offset_seconds
+        if not start_times:
+            return
         for heap in (self._expiry_heap, self._removal_heap):
             heap[:] = [item for item in heap if item[1] not in start_times]
             heapq.heapify(heap)
@@ -113,8 +117,7 @@ class SessionStore:
             block = self._blocks.pop(self._sequences.pop(block_id))
             self._format_1_count -= not block.header.key
             self._add_open_count(block.header, -self._session_counts.pop(block_id, 0))
-            if start_seconds is not None:
-                self.merge_block(block, start_seconds - block.header.start_seconds)
+            self.merge_block(block, start_seconds - block.header.start_seconds)
 
     def read_changes(
         self, cursor: ChangeCursor, max_count: int
@@ -131,6 +134,7 @@ class SessionStore:
             end_seconds, block_id = heapq.heappop(self._expiry_heap)
             header = self._blocks[self._sequences[block_id]].header
             self._add_open_count(header, -self._session_counts.pop(block_id))
+            self.expiry_count += 1
             heapq.heappush(self._removal_heap, (end_seconds + TOMBSTONE_GRACE_SECONDS, block_id))
         while self._removal_heap and self._removal_heap[0][0] <= now_seconds:
             block = self._blocks.pop(self._sequences.pop(heapq.heappop(self._removal_heap)[1]))

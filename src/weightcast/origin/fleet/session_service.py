@@ -3,11 +3,12 @@
 import asyncio
 import logging
 import math
-import time
 from collections.abc import Callable, Collection, Iterator, Mapping
 from contextlib import contextmanager
 from itertools import starmap
 from pathlib import Path
+
+from msgspec.structs import replace
 
 from weightcast.errors import (
     ChecksumMismatchError,
@@ -18,8 +19,10 @@ from weightcast.errors import (
 from weightcast.fleet.messages import ChangeCursor
 from weightcast.log.entry import ClusterSettings
 from weightcast.log.rounds import get_recovery_peer_count
+from weightcast.sessions.boot_clocks import BootClocks
 from weightcast.sessions.file import SessionFile
 from weightcast.sessions.messages import (
+    ClockOffset,
     ReadSessionChanges,
     ReadSessionClock,
     SessionBatch,
@@ -29,14 +32,9 @@ from weightcast.sessions.messages import (
     SessionClock,
     WaitForSessionChanges,
 )
-from weightcast.sessions.start_times import (
-    MAX_COPY_ERROR_SECONDS,
-    ReportedStartTimes,
-    is_clock_outvoted,
-)
 from weightcast.sessions.store import SessionStore
 from weightcast.system.idle import wait_for_poll
-from weightcast.system.runtime import get_boot_seconds, read_boot_id, wait_for_event
+from weightcast.system.runtime import get_boot_seconds, wait_for_event
 from weightcast.system.tasks import detect_write_stall
 from weightcast.transport.connection import Connection, Empty
 from weightcast.transport.persistent import PersistentConnection
@@ -57,7 +55,6 @@ EXPIRY_INTERVAL_SECONDS = 0.5
 SAVE_RETRY_DELAY_SECONDS = 1.0
 SETTINGS_POLL_INTERVAL_SECONDS = 0.05
 CATCH_UP_REASON = "the origin is copying sessions from the other origins"
-_DISK_SOURCE, _GATEWAY_SOURCE = "disk", "gateway"  # Of a block. Any other source is an origin.
 
 
 class SessionService:
@@ -75,20 +72,18 @@ class SessionService:
         self._other_origins = other_origins
         self._get_settings = get_settings
         self._on_versions_changed = on_versions_changed
-        self._file, settings = SessionFile(data_directory), get_settings()
-        self._file.load_blocks(self._store, settings.max_pin_seconds if settings else None)
-        self._store.expire_blocks(get_boot_seconds())
-        self._start_times = ReportedStartTimes(self._store)
-        stored_blocks, _ = self._store.read_changes(ChangeCursor(), self._store.block_count)
-        self._start_times.record_blocks(_DISK_SOURCE, stored_blocks if other_origins else (), 0.0)
-        # Until the peers have judged the wall clock that has dated the disk's blocks.
-        self._unchecked_offset_seconds = self._file.wall_offset_seconds if stored_blocks else None
-        self._start_offset_seconds = self._file.wall_offset_seconds or (
-            time.time() - get_boot_seconds()
-        )
-        self._peer_clock_offsets: dict[PersistentConnection, float] = {}  # From that clock.
+        self._file = SessionFile(data_directory)
+        self._clocks = BootClocks(self._file.read_batches())
+        self._peer_clocks: dict[PersistentConnection, SessionClock] = {}  # While `_is_undated`.
+        # After a reboot, the disk's blocks wait for the peers' estimates of the outage.
+        self._has_rebooted = self._is_undated = self._file.has_earlier_boot and bool(other_origins)
+        if not self._is_undated:
+            self._load_blocks()
+            self._store.expire_blocks(get_boot_seconds())
+        self._file.needs_rewrite |= self._has_rebooted
         self._saved_cursor = ChangeCursor() if self._file.needs_rewrite else self._store.cursor
         self._save_error = ""
+        self._needs_save = asyncio.Event()  # For a change of a block, or for the clocks.
         self._refill_sequence = self._store.next_sequence  # Ends what the disk lacked at the start.
         self._has_changed = asyncio.Event()  # Set and cleared at once, which wakes every waiter.
         self._senders: set[Connection] = set()  # Since `_window_start_seconds`.
@@ -98,6 +93,8 @@ class SessionService:
         self.has_caught_up = asyncio.Event()
         self._copied_origins: dict[PersistentConnection, bool] = {}  # True if it had caught up.
         self._check_caught_up()
+        if self._saved_cursor != self._store.cursor:
+            self._needs_save.set()
         router.add(ReadSessionClock, self._read_clock)
         router.add(SessionBatch, self._handle_batch)
         router.add(ReadSessionChanges, self._read_changes, Role.PUBLISH)
@@ -139,8 +136,6 @@ class SessionService:
             refused_ids = store.list_refused_ids(batch.writes)
             blocks = [block for block in batch.writes if block.header.block_id not in refused_ids]
             self._merge_blocks(blocks, batch.clock_offset_seconds)
-            if not self.has_caught_up.is_set():
-                self._start_times.record_blocks(_GATEWAY_SOURCE, blocks, batch.clock_offset_seconds)
         has_caught_up, now_seconds = self.has_caught_up.is_set(), get_boot_seconds()
         self._record_sender(connection, now_seconds)
         return SessionBatchReply(
@@ -165,26 +160,20 @@ class SessionService:
         self._interval_seconds = max(self._interval_seconds, interval_seconds)
 
     def _read_clock(self, _: Connection, message: ReadSessionClock) -> SessionClock:
-        """Ignore steps of the wall clock until this origin has every session.
-
-        All origins then judge the same clocks, so at most a minority discards its sessions.
-        After a large step, the clock as of the start is no evidence, and none is reported.
-        """
-        boot_seconds, unix_seconds = get_boot_seconds(), time.time()
-        if self.has_caught_up.is_set():
-            return SessionClock(boot_seconds, read_boot_id(), unix_seconds)
-        unstepped_seconds = boot_seconds + self._start_offset_seconds
-        has_stepped = abs(unix_seconds - unstepped_seconds) > MAX_COPY_ERROR_SECONDS
-        reported_seconds = None if has_stepped else unstepped_seconds
-        return SessionClock(boot_seconds, read_boot_id(), reported_seconds)
+        offsets = {}
+        if message.include_offsets:
+            offsets = self._clocks.offsets | {self._file.boot_id: ClockOffset(0.0, 0.0)}
+        has_caught_up = self.has_caught_up.is_set()
+        return SessionClock(get_boot_seconds(), self._file.boot_id, offsets, has_caught_up)
 
     def _read_changes(self, _: Connection, message: ReadSessionChanges) -> SessionChanges:
         self._check_cluster_id(message.cluster_id)
-        if self._is_clock_unchecked:  # A peer would repeat its dates, which then count twice.
+        if self._is_undated:  # The store lacks the disk's blocks.
             raise NotReadyError(CATCH_UP_REASON)
         blocks, cursor = self._store.read_changes(message.cursor, COPY_PAGE_SIZE)
         has_more, has_caught_up = cursor != self._store.cursor, self.has_caught_up.is_set()
-        return SessionChanges(blocks, cursor, has_more, has_caught_up, get_boot_seconds())
+        clock = get_boot_seconds(), self._file.boot_id
+        return SessionChanges(blocks, cursor, has_more, has_caught_up, *clock)
 
     async def _wait_for_changes(self, _: Connection, message: WaitForSessionChanges) -> None:
         if not self.has_caught_up.is_set():  # The caller accepts no block before that.
@@ -208,9 +197,14 @@ class SessionService:
     def _announce_changes(self) -> Iterator[None]:
         store = self._store
         sequence, versions = store.next_sequence, set(store.open_counts)
+        expiry_count = store.expiry_count
         yield
-        store.expire_blocks(get_boot_seconds())
+        if self.has_caught_up.is_set() or not self._has_rebooted:  # Its dates are final.
+            store.expire_blocks(get_boot_seconds())
+        if store.expiry_count != expiry_count:  # So that no wall clock can undo the expiry.
+            self._needs_save.set()
         if store.next_sequence != sequence:
+            self._needs_save.set()
             self._has_changed.set()
             self._has_changed.clear()
         if store.open_counts.keys() != versions:
@@ -225,9 +219,11 @@ class SessionService:
 
     async def _save_forever(self) -> None:
         """Group commit: one fsync covers every change since the previous one."""
+        if self._has_rebooted:  # A save would make the dates final.
+            await self.has_caught_up.wait()
         while True:
-            if self._saved_cursor == self._store.cursor:
-                await self._has_changed.wait()
+            await self._needs_save.wait()
+            self._needs_save.clear()
             try:
                 with detect_write_stall(self._record_stall):
                     try:
@@ -236,6 +232,7 @@ class SessionService:
                         await self._save_changes()
             except WeightcastError as error:
                 self._save_error = str(error)
+                self._needs_save.set()
                 await asyncio.sleep(SAVE_RETRY_DELAY_SECONDS)
             else:
                 self._save_error = ""
@@ -250,34 +247,35 @@ class SessionService:
             self._saved_cursor = ChangeCursor()
         blocks, cursor = store.read_changes(self._saved_cursor, store.next_sequence)
         sequences = range(store.first_sequence, store.next_sequence)
-        await asyncio.to_thread(self._file.write_blocks, blocks, sequences)
+        offsets = self._clocks.get_min_offsets()
+        await asyncio.to_thread(self._file.write_blocks, blocks, sequences, offsets)
         self._saved_cursor = cursor
 
-    @property
-    def _is_clock_unchecked(self) -> bool:
-        return self._unchecked_offset_seconds is not None and not self.has_caught_up.is_set()
+    def _load_blocks(self, is_discarded: bool = False) -> None:
+        """Date the disk's blocks by this origin's and its peers' estimates, and merge them."""
+        self._clocks.resolve_offsets(clock.offsets for clock in self._peer_clocks.values())
+        offsets = {} if is_discarded else self._clocks.get_min_offsets()
+        max_pin_seconds = settings.max_pin_seconds if (settings := self._get_settings()) else None
+        self._file.merge_batches(self._store, max_pin_seconds, offsets)
+        self._is_undated = False
 
-    async def _compare_wall_clock(self, origin: PersistentConnection) -> None:
-        """If the clock is outvoted, the disk counts as empty, as a minority's may be."""
+    async def _read_peer_clocks(self, origin: PersistentConnection) -> None:
+        """Load the disk's blocks once every peer has answered, unless the peers have them all."""
         call = (await origin.wait_connected(COPY_TIMEOUT_SECONDS)).call
-        start_seconds = get_boot_seconds()
-        clock = await call(ReadSessionClock(), SessionClock, timeout_seconds=COPY_TIMEOUT_SECONDS)
+        start_seconds, message = get_boot_seconds(), ReadSessionClock(include_offsets=True)
+        clock = await call(message, SessionClock, timeout_seconds=COPY_TIMEOUT_SECONDS)
         if (reply_seconds := get_boot_seconds()) - start_seconds > COPY_TIMEOUT_SECONDS:
             raise NotReadyError("the process was paused while it read a peer's clock")
-        if self._unchecked_offset_seconds is None or self.has_caught_up.is_set():
-            return
-        unix_seconds, offsets = (
-            reply_seconds + self._unchecked_offset_seconds,
-            self._peer_clock_offsets,
-        )
-        offsets[origin] = 0.0 if clock.unix_seconds is None else clock.unix_seconds - unix_seconds
-        is_outvoted = is_clock_outvoted(offsets.values(), len(self._other_origins) + 1)
-        if is_outvoted:
-            logger.warning("discarding stored sessions: the wall clock differs from a majority's")
+        shift_seconds, clocks = clock.boot_seconds - reply_seconds, self._peer_clocks
+        offsets = {key: item.shift_clock(shift_seconds) for key, item in clock.offsets.items()}
+        clocks[origin] = replace(clock, offsets=offsets)
+        peer_count = len(self._other_origins)
+        caught_up_count = sum(item.has_caught_up for item in clocks.values())
+        is_complete = caught_up_count >= get_recovery_peer_count(peer_count + 1)
+        if self._is_undated and len(clocks) == peer_count and not is_complete:
             with self._announce_changes():
-                self._start_times.discard_source(_DISK_SOURCE)
-        if is_outvoted is not None:
-            self._unchecked_offset_seconds = None
+                self._load_blocks()
+            self._check_caught_up()
 
     def _check_caught_up(self) -> None:
         """The log's recovery rule: enough peers to intersect every majority, or else all peers."""
@@ -285,13 +283,14 @@ class SessionService:
         required_count = get_recovery_peer_count(peer_count + 1)
         copied_origins = self._copied_origins
         is_complete = sum(copied_origins.values()) >= required_count
-        if len(copied_origins) == peer_count or is_complete:
-            if peer_count:
-                sources = [_GATEWAY_SOURCE, *filter(copied_origins.get, copied_origins)]
-                with self._announce_changes():
-                    self._start_times.correct_store(sources, is_complete)
+        if is_complete or (len(copied_origins) == peer_count and not self._is_undated):
+            if self._is_undated:  # Those peers have every confirmed session.
+                self._load_blocks(is_discarded=True)
             self._refill_sequence = self._store.next_sequence
             self.has_caught_up.set()
+            if self._has_rebooted:
+                self._merge_blocks([], 0.0)
+                self._needs_save.set()
 
     async def _copy_forever(self, origin: PersistentConnection) -> None:
         cursor = ChangeCursor()
@@ -305,8 +304,8 @@ class SessionService:
                     timeout_seconds = MAX_IDLE_WAIT_SECONDS + COPY_TIMEOUT_SECONDS
                     message = WaitForSessionChanges(cursor)
                     await origin.call(message, Empty, timeout_seconds=timeout_seconds)
-                elif self._is_clock_unchecked:
-                    await self._compare_wall_clock(origin)
+                elif self._is_undated:
+                    await self._read_peer_clocks(origin)
                 has_more = True
                 while has_more:
                     changes = await self._copy_page(origin, settings.cluster_id, cursor)
@@ -335,9 +334,16 @@ class SessionService:
         if self.has_caught_up.is_set() and not changes.has_caught_up:
             raise NotReadyError(CATCH_UP_REASON)  # Only its wall clock may have dated its blocks.
         offset_seconds = reply_seconds - clock.boot_seconds
-        self._merge_blocks(changes.blocks, offset_seconds)
-        if not self.has_caught_up.is_set():
-            self._start_times.record_blocks(origin, changes.blocks, offset_seconds)
+        is_new_clock = changes.boot_id and self._clocks.record_offset(
+            changes.boot_id, -offset_seconds
+        )
+        if is_new_clock and self._store.block_count:
+            self._needs_save.set()
+        if self.has_caught_up.is_set():
+            self._merge_blocks(changes.blocks, offset_seconds)
+        else:
+            with self._announce_changes():  # The copies differ if the origins lacked a clock.
+                self._store.merge_later_blocks((item, offset_seconds) for item in changes.blocks)
             self._refill_sequence = self._store.next_sequence
             if not (changes.has_more or self._copied_origins.get(origin)):
                 self._copied_origins[origin] = changes.has_caught_up
