@@ -4,10 +4,6 @@ Each has an expected failure in `tests/known_issues/`. The arguments come from r
 
 ## The archive
 
-**A direct evaluation.** A gateway stores a session on a majority before an evaluation starts. A worker has no connection to the origins, so its pin
-reaches them only with its host's reports. The same fix needs a request from the worker to its agent, and a session client in the agent. Every direct
-evaluation would then wait for a majority. No output is wrong: such a request cannot move, so only `fetch` and `audit` miss the version.
-
 **One chunk in both a base and a delta.** Let the base be B, and the later deltas d2, d3 and d4, with B and d3 lost. A host's version 4 gives version 3, by
 subtracting d4. What remains about version 2 is that it equals B + d2, and version 3 − d3. Every value of it satisfies both for some B and d3, so no repair can
 find it. Only more redundancy helps, which is the same choice as for any damage beyond the parity of 0.8%.

@@ -7,15 +7,16 @@ import pytest
 
 from weightcast.api.trajectory import TrajectoryPin
 from weightcast.errors import ConnectionFailedError, RequestRefusedError
-from weightcast.gateway import archive_pins
 from weightcast.gateway.archive_pins import ArchivePins
+from weightcast.sessions import archive_sessions
 
 MAX_PIN_SECONDS = 1000.0
 
 
 @pytest.fixture
 def get_seconds(monkeypatch):
-    monkeypatch.setattr(archive_pins, "get_boot_seconds", get_seconds := Mock(return_value=0.0))
+    get_seconds = Mock(return_value=0.0)
+    monkeypatch.setattr(archive_sessions, "get_boot_seconds", get_seconds)
     return get_seconds
 
 

@@ -4,14 +4,8 @@ import contextlib
 
 import weightcast
 from tests.known_issues.test_origin_issues import mark_open_bug
-from tests.known_issues.test_partition_issues import assert_no_violation
 from tests.support.storage import StoredArchive
 from weightcast.errors import VersionUnavailableError
-
-
-@mark_open_bug("only a host's reports tell the origins of a direct request")
-def test_version_of_a_direct_evaluation_stays_while_its_host_is_cut_off():
-    assert_no_violation("unreported_direct_evaluation", "direct_evaluation", "P2")
 
 
 @mark_open_bug("neither the base nor the later version leads to the versions in between")

@@ -99,7 +99,7 @@ def roll_back_disk_under_evaluation(world: World) -> None:
 
 
 def drop_versions_under_direct_evaluation(world: World) -> None:
-    """No gateway knows of the request, so only its host's reports pin the version."""
+    """No gateway knows of the request, so its agent pins the version."""
     fill_archive(world)
     world.invariants.pinned_versions.add(1)
     evaluation = world.start_request(world.cluster.workers[0], EVALUATION_SECONDS, weight_version=1)
@@ -109,7 +109,7 @@ def drop_versions_under_direct_evaluation(world: World) -> None:
 
 
 def drop_versions_under_unreported_direct_evaluation(world: World) -> None:
-    """An open bug: the host is cut off, so nothing tells the origin of the request."""
+    """The host is cut off right after the request's start, so its reports pin nothing."""
     cluster = world.cluster
     fill_archive(world)
     world.invariants.pinned_versions.add(1)
@@ -118,16 +118,36 @@ def drop_versions_under_unreported_direct_evaluation(world: World) -> None:
         drop_old_versions(world)
 
 
+def refuse_direct_evaluation_without_origins(world: World) -> None:
+    """The host still has its lease, but cannot pin the version."""
+    cluster = world.cluster
+    fill_archive(world)
+    with world.injector.partition(cluster.agents[0].machine, "both", [cluster.origins[0].machine]):
+        if world.start_request(cluster.workers[0], 0.0, weight_version=1).labels:
+            kernel.fail("retention", "an evaluation has run without a pin in the archive")
+
+
+def drop_version_after_direct_evaluation(world: World) -> None:
+    """The request is too short for a report. Its version stays for the grace period only."""
+    fill_archive(world)
+    kernel.sleep(2.0)  # The host still holds the version.
+    world.wait_for_outcome([world.start_request(world.cluster.workers[0], 0.0, weight_version=1)])
+    check_grace_period(world)
+
+
 def drop_version_after_evaluation(world: World) -> None:
     """The version stays for the grace period after the last request, and then goes."""
+    fill_archive(world)
+    check_grace_period(world)
 
+
+def check_grace_period(world: World) -> None:
     def has_version(publish_count: int) -> bool:
         world.publish_versions(publish_count)
         kernel.sleep(1.0)
         require_events(world, "dropped_pack")
         return world.fetch_version(1).weights_sha256 is not None
 
-    fill_archive(world)
     kernel.sleep(EVALUATION_GRACE_SECONDS - 3.0)
     if not has_version(2):
         kernel.fail("retention", "version 1 has gone within the grace period")
@@ -148,6 +168,8 @@ ARCHIVE_PIN_SCENARIOS = {
     "unreported_direct_evaluation": _create_scenario(
         drop_versions_under_unreported_direct_evaluation
     ),
+    "refused_direct_evaluation": _create_scenario(refuse_direct_evaluation_without_origins),
+    "ended_direct_evaluation": _create_scenario(drop_version_after_direct_evaluation),
     "storage_direct_evaluation": _create_storage_scenario(drop_versions_under_direct_evaluation),
     "ended_evaluation": _create_scenario(drop_version_after_evaluation),
     "storage_unreported_evaluation": _create_storage_scenario(

@@ -7,6 +7,7 @@ from collections.abc import Awaitable, Callable
 
 from weightcast.agent.adapter_cache import AdapterCache
 from weightcast.agent.adapter_server import AdapterServer
+from weightcast.agent.archive_server import serve_archive_pins
 from weightcast.agent.backfill import add_backfill_routes
 from weightcast.agent.fleet_reporter import FleetReporter
 from weightcast.agent.holder_file import exchange_holder_id, read_host_id
@@ -194,5 +195,6 @@ class ModelService:
             updater.recorder.run(),
             VersionRequests(LogClient(origins), host, updater.slot_cache).run(),
             clocks.run(),
+            serve_archive_pins(host, origins),
         )
         await run_all(steps)

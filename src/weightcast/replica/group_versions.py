@@ -2,6 +2,7 @@
 
 import asyncio
 import os
+from collections.abc import Callable
 
 from msgspec.structs import replace
 
@@ -14,6 +15,7 @@ from weightcast.replica.link import DEFAULT_HOST_TIMEOUT_SECONDS, LeaderState
 from weightcast.replica.member import Member, Membership, OpenPartition
 from weightcast.system.runtime import wait_for_event
 from weightcast.system.tasks import call_on_loop, cancel_tasks, start_task
+from weightcast.versions.archive_link import pin_archived_version
 from weightcast.versions.link import REPORT_INTERVAL_SECONDS, EngineLoad, WorkerReport
 from weightcast.versions.local import LocalVersions
 from weightcast.versions.pin import VersionPin
@@ -165,6 +167,12 @@ class GroupVersions(LocalVersions):
         own_state = self.leader.reported_state.worker
         state = self.get_member_state(own_state) if own_state else None
         super().report_state(state, self.member.leader_state.lease_version)
+
+    async def pin_in_archive(self, version: int) -> Callable[[], object]:
+        """Return the function that releases the pin, or raise RequestRefusedError."""
+        if version >= self.read_admission_record().lease_version:  # Its age protects it.
+            return lambda: None
+        return await pin_archived_version(self._directory, version)
 
     def check_not_member(self) -> None:
         if (record := self.read_admission_record()).partition.index:

@@ -25,7 +25,7 @@ _BATCH_LENGTH = msgspec.Meta(max_length=MAX_BATCH_ITEM_COUNT)
 class SessionKind(IntEnum):
     TRAINING = 0
     EVALUATION = 1  # Created with `weight_version`.
-    ARCHIVE_PIN = 2  # A gateway's own. It keeps its version in the archive, and on no host.
+    ARCHIVE_PIN = 2  # A gateway's or agent's. It keeps its version in the archive, and on no host.
 
 
 class BlockHeader(msgspec.Struct, frozen=True, array_like=True, gc=False):

@@ -3,7 +3,7 @@
 import asyncio
 import logging
 from collections.abc import Callable, Mapping, Sequence
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 from functools import partial
 
 from aiohttp import web
@@ -197,12 +197,26 @@ class _ModelService:
             if not (header_value.isdecimal() and len(header_value) < 20):
                 raise InvalidRequestError(f"{MIN_VERSION_HEADER}={header_value!r} is not a version")
             await self._wait_for_version(MIN_VERSION_HEADER, int(header_value))
-        if trajectory.pin is None:
-            if min_version := trajectory.request.constraint.min_weight_version:
-                await self._wait_for_version("min_weight_version", min_version)
-            # No digest from the log confirms the version, so the host must be under its lease.
-            if trajectory.is_evaluation and (refusal := self.executor.get_refusal()):
-                raise refusal
+        min_version = trajectory.request.constraint.min_weight_version
+        if trajectory.pin is None and min_version:
+            await self._wait_for_version("min_weight_version", min_version)
+        self._check_evaluation(trajectory)
+        version = trajectory.request.constraint.weight_version
+        if not version or (trajectory.pin and not trajectory.request.resumes):  # Its group has one.
+            return self._start_output(trajectory)
+        with ExitStack() as stack:
+            stack.callback(await self.executor.versions.pin_in_archive(version))
+            self._check_evaluation(trajectory)
+            stack.callback(self._start_output(trajectory))
+            return stack.pop_all().close
+
+    def _check_evaluation(self, trajectory: Trajectory) -> None:
+        """No digest from the log confirms its version, so the host must be under its lease."""
+        is_new_evaluation = trajectory.pin is None and trajectory.is_evaluation
+        if is_new_evaluation and (refusal := self.executor.get_refusal()):
+            raise refusal
+
+    def _start_output(self, trajectory: Trajectory) -> Callable[[], object]:
         trajectory.clock_offsets = self.executor.versions.read_admission_record().clock_offsets
         trajectory.update_pin_age(trajectory.clock_offsets)
         generation = None

@@ -14,7 +14,7 @@ DEPARTURE_REASONS = ("disconnected", "silent")
 def find_pins(reports: Collection[HostReport]) -> tuple[frozenset[int], frozenset[int]]:
     """Return the `pinned_versions` and the `evaluation_versions` of PlannerState.
 
-    Direct requests and `LocalVersions` pins have no session, and never need a reload.
+    `LocalVersions` pins have no session, and never need a reload.
     """
     pinned_versions, evaluation_versions = set(), set()
     for report in reports:
