@@ -57,19 +57,20 @@ class ScriptedLoop(trl_rollouts.WeightcastRolloutLoop):
     async def _read_metadata(self, version, digest):
         return {"run_id": "run", "model_version": 0}
 
-    async def _retry(self, coro_factory, label, max_attempts=1):
-        """Only TRL's outer level repeats a request, and only once."""
-        if label.startswith("vllm"):
-            with contextlib.suppress(aiohttp.ClientError):
-                return await coro_factory()
-        return await coro_factory()
-
     async def run_group(self, group_id, create_turns):
         for _ in range(GROUP_SIZE):
             await asyncio.create_task(
                 self._generate_and_score_environment(create_turns, [], group_id, None)
             )
         return await self._score_group(SimpleNamespace(group_id=group_id))
+
+
+async def retry_once(self, coro_factory, label, max_attempts=1):
+    """Only TRL's outer level repeats a request, and only once."""
+    if label.startswith("vllm"):
+        with contextlib.suppress(aiohttp.ClientError):
+            return await coro_factory()
+    return await coro_factory()
 
 
 @pytest.fixture
@@ -81,6 +82,7 @@ def gateway():
 async def loop(gateway, tmp_path, monkeypatch):
     monkeypatch.setattr(trl_rollouts, "load_config", lambda: SimpleNamespace(api_key="", tls=None))
     monkeypatch.setattr(AsyncRolloutLoop, "_score_group", mock.AsyncMock(return_value=SAMPLES))
+    monkeypatch.setattr(AsyncRolloutLoop, "_retry", retry_once)
     async with RawTestServer(gateway.handle_request) as server, aiohttp.ClientSession() as session:
         config = AsyncGRPOConfig(
             str(tmp_path),
@@ -263,14 +265,14 @@ async def test_one_error_in_a_task_does_not_fail_the_run_however_many_groups_run
             await loop.run_group(group_id, catch_error_of_task)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="an abort in a rollout's task counts for its group"
-)
-async def test_abort_that_another_groups_rollout_catches_drops_the_group_that_it_serves(loop):
+@pytest.mark.parametrize("prompt", [ABORTED_PROMPT, REFUSED_PROMPT])
+async def test_abort_that_another_groups_rollout_catches_drops_the_group_that_it_serves(
+    loop, prompt
+):
     async def serve_turn():
         await is_requested.wait()
         with contextlib.suppress(Exception):
-            await loop.generate_one_turn(ABORTED_PROMPT)
+            await loop.generate_one_turn(prompt)
         is_served.set()
         return []
 

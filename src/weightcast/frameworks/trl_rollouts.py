@@ -6,7 +6,7 @@ import json
 import logging
 import time
 from array import array
-from collections.abc import Iterable, Iterator
+from collections.abc import Awaitable, Callable, Iterable, Iterator
 from contextvars import ContextVar
 from dataclasses import dataclass, field
 from http import HTTPStatus
@@ -50,10 +50,12 @@ class _Group:
     remaining_rollout_count: int
     abort: RequestAbortedError | None = None
     rollout_tasks: set[asyncio.Task[Any] | None] = field(default_factory=set)
+    # The last abort of each task's own requests.
+    direct_aborts: dict[asyncio.Task[Any] | None, Exception] = field(default_factory=dict)
     sampled_tokens: set[tuple[int, float]] = field(default_factory=set)  # See `_identify_tokens`.
     # The requests that an outage has failed, until a retry succeeds: by `id` of the kept payload.
     failed_requests: dict[int, tuple[object, Exception]] = field(default_factory=dict)
-    # Likewise, the failed and aborted requests of other groups' tasks, which may serve this group.
+    # Likewise, other groups' failed and aborted requests, which may have served this group.
     shared_failures: dict[int, tuple[object, Exception]] = field(default_factory=dict)
 
 
@@ -137,6 +139,8 @@ class WeightcastRolloutLoop(AsyncRolloutLoop):  # type: ignore[misc]
                 )
         except RequestAbortedError as error:
             group.abort = group.abort or error
+            if error is group.direct_aborts.get(asyncio.current_task()):
+                self._withdraw_abort(error)
         except Exception:
             self._raise_fatal_error()
             if group.abort is None:  # Otherwise the rollout may have wrapped the abort.
@@ -193,8 +197,8 @@ class WeightcastRolloutLoop(AsyncRolloutLoop):  # type: ignore[misc]
         try:
             response = await send_with_retries()
         except RequestAbortedError as error:
-            self._get_running_group().abort = error
-            self._share_failure(group, payload, error)
+            self._get_running_group().abort = group.direct_aborts[asyncio.current_task()] = error
+            self._share_failure(payload, error)
             raise
         except (aiohttp.ClientError, OSError) as error:
             status = error.status if isinstance(error, aiohttp.ClientResponseError) else 0
@@ -202,7 +206,8 @@ class WeightcastRolloutLoop(AsyncRolloutLoop):  # type: ignore[misc]
                 self._clear_failure(payload)
             else:
                 group.failed_requests[id(payload)] = payload, error
-                self._share_failure(group, payload, error)
+                if asyncio.current_task() not in group.rollout_tasks:  # Or see `_retry`.
+                    self._share_failure(payload, error)
             raise
         self._clear_failure(payload)
         group.sampled_tokens.update(_iterate_sampled_tokens(response))
@@ -211,16 +216,30 @@ class WeightcastRolloutLoop(AsyncRolloutLoop):  # type: ignore[misc]
                 file.write(json.dumps({"request": payload, "response": response}) + "\n")
         return response
 
-    def _share_failure(self, group: _Group, payload: dict[str, Any], error: Exception) -> None:
-        """Mark the groups that the current task may sample for, in the context of `group`.
+    async def _retry(
+        self, coro_factory: Callable[[], Awaitable[Any]], label: str, max_attempts: int = 1
+    ) -> Any:
+        """Share a request's failure once its retries have run out, since a rollout may catch it."""
+        try:
+            return await super()._retry(coro_factory, label, max_attempts)
+        except Exception as error:
+            group = _current_group.get()
+            for payload, failure in group.failed_requests.values() if group else ():
+                if failure is error:
+                    self._share_failure(payload, error)
+            raise
 
-        A task that a rollout has started keeps that context, whichever group it then serves.
-        """
-        if asyncio.current_task() in group.rollout_tasks:
-            return
+    def _share_failure(self, payload: object, error: Exception) -> None:
+        """Mark every running group: a task keeps its context, whichever group it samples for."""
         for running_group in self._groups.values():
             if running_group.remaining_rollout_count:
                 running_group.shared_failures[id(payload)] = payload, error
+
+    def _withdraw_abort(self, error: RequestAbortedError) -> None:
+        """`error` has ended the rollout that sent its request, so no code has caught it."""
+        for other_group in self._groups.values():
+            failures = other_group.shared_failures.items()
+            other_group.shared_failures = {k: item for k, item in failures if item[1] is not error}
 
     def _clear_failure(self, payload: dict[str, Any]) -> None:
         for group in self._groups.values():
