@@ -131,6 +131,18 @@ def test_a_base_is_released_once_no_usable_version_names_it(cluster, tmp_path):
         weightcast.roll_back_to(2, model="math")
 
 
+def test_keep_every_tags_the_released_bases_of_the_versions_that_it_keeps(cluster, tmp_path):
+    run = AdapterRun(tmp_path)
+    for version in range(1, 7):
+        run.publish_base()
+        run.publish_adapter("math", ("default", version))
+    for name in weightcast.list_tags():
+        weightcast.remove_tag(name)
+    weightcast.revoke_version(4)
+    weightcast.update_settings(keep_every=2, model="math")
+    assert weightcast.list_tags() == {"adapter.math.2": 2, "adapter.math.6": 6}
+
+
 def test_a_fenced_publisher_releases_no_base_of_its_successor(cluster, tmp_path, monkeypatch):
     run, commit = AdapterRun(tmp_path), LogWriter.commit
     for _ in range(3):

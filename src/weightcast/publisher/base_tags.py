@@ -20,6 +20,7 @@ from weightcast.log.rounds import (
 from weightcast.publisher.request import PublishRequest
 from weightcast.publisher.tag_commit import tag_base
 from weightcast.transport.persistent import OriginConnections
+from weightcast.transport.router import Role
 
 logger = logging.getLogger(__name__)
 
@@ -58,6 +59,28 @@ async def confirm_base(
     with convert_errors_after_commit(entry):
         if entry.base and not await _is_tagged(config.model, base_log, entry.base, request):
             await tag_base(config, entry.base, request.read_timeout_seconds)
+
+
+async def tag_kept_bases(
+    origins: OriginConnections, keep_every: int, timeout_seconds: float
+) -> None:
+    """Call it before and after setting `keep_every`. It changes nothing unless on an adapter."""
+    log, config = LogClient(origins), origins.config
+    head = await log.read_head(timeout_seconds=timeout_seconds)
+    if head is None or head.base is None:
+        return
+    revoked_versions = await log.read_revoked_versions(timeout_seconds=timeout_seconds)
+    bases = {
+        entry.base: None
+        for entry in await log.read_entries(timeout_seconds=timeout_seconds)
+        if entry.base and entry.version % keep_every == 0 and entry.version not in revoked_versions
+    }
+    async with OriginConnections(config.select_model(head.base.model), Role.PUBLISH) as others:
+        registry = await LogClient(others).read_registry(timeout_seconds=timeout_seconds)
+    for base in bases:
+        if (format_base_tag(config.model, base.version), base.version) not in registry.tags:
+            with contextlib.suppress(VersionUnavailableError):  # It is dropped or revoked.
+                await tag_base(config, base, timeout_seconds)
 
 
 @contextlib.contextmanager

@@ -9,6 +9,7 @@ from weightcast.config import DEFAULT_MODEL, ClusterConfig, TlsConfig, load_conf
 from weightcast.log.client import DEFAULT_TIMEOUT_SECONDS, LogClient
 from weightcast.log.entry import ClusterSettings
 from weightcast.log.registry import Registry, check_keep_every, check_max_pin_seconds
+from weightcast.publisher.base_tags import tag_kept_bases
 from weightcast.system.loop_thread import run_blocking
 from weightcast.transport.persistent import OriginConnections
 from weightcast.transport.router import Role
@@ -82,7 +83,11 @@ async def commit_settings(
     async with OriginConnections(config, Role.PUBLISH) as origins:
         log = LogClient(origins)
         settings = await log.read_settings(timeout_seconds=timeout_seconds)
+        if keep_every:
+            await tag_kept_bases(origins, keep_every, timeout_seconds)
         registry = await log.update_registry(change_settings, timeout_seconds)
+        if keep_every:
+            await tag_kept_bases(origins, keep_every, timeout_seconds)
     return registry.apply_settings(settings)
 
 
