@@ -34,6 +34,7 @@ WRAPPER_NAME = re.compile(
 _UNMERGED_NAME = re.compile(r"^base_model\.model\.|\b_flat_param$")
 # `add_adapter` of transformers injects PEFT's layers without a prefix.
 _INJECTED_NAME = re.compile(rf"{_UNMERGED_NAME.pattern}|\.base_layer\.|\.lora_[AB]\.")
+_PEFT_CODE = re.compile(rb"peft|base_layer|lora_[AB]\b")
 # PEFT nests the factors of a module's several fused parameters under `base_layer`.
 _NAMED_ADAPTER_NAME = re.compile(
     r"\.base_layer\.(?!base_layer\.|lora_[AB]\.weight$)|\.lora_[AB]\.\w+\.weight$"
@@ -144,13 +145,20 @@ def check_tied_contents(
         )
 
 
+def _may_create_peft_layers(files: Mapping[str, SourceFile]) -> bool:
+    """Return whether the model's own code may, as Phi-4-multimodal's does."""
+    if CONFIGURATION_NAME not in files:
+        return False
+    if "auto_map" not in read_configuration(files[CONFIGURATION_NAME]):
+        return False
+    modules = [file for name, file in files.items() if name.endswith(".py")]
+    # Without modules, the code is in another repository.
+    return not modules or any(_PEFT_CODE.search(read_segment(m, MAX_HEADER_SIZE)) for m in modules)
+
+
 def _check_tensor_names(source: Source) -> None:
     files = {file.name: file for file in source.files}
-    has_own_code = (
-        bool(source.headers)
-        and CONFIGURATION_NAME in files
-        and "auto_map" in read_configuration(files[CONFIGURATION_NAME])
-    )
+    has_own_layers = bool(source.headers) and _may_create_peft_layers(files)
     for file_name, header in source.headers.items():
         if file_name.startswith(ADAPTER_STEM) and ADAPTER_CONFIGURATION_NAME in files:
             pattern = _NAMED_ADAPTER_NAME
@@ -159,8 +167,7 @@ def _check_tensor_names(source: Source) -> None:
                 "save_embedding_layers=False to it or to save_pretrained"
             )
         elif "/" not in file_name and CONFIGURATION_NAME in files:
-            # Such code may create PEFT's layers itself, as Phi-4-multimodal's does.
-            pattern = _UNMERGED_NAME if has_own_code else _INJECTED_NAME
+            pattern = _UNMERGED_NAME if has_own_layers else _INJECTED_NAME
             remedy = (
                 "publish the state_dict of the plain or merged model, or an adapter with its "
                 f"{ADAPTER_CONFIGURATION_NAME}"
