@@ -154,6 +154,9 @@ def test_configuration_lists_every_other_matrix():
         "model.layers.0.self_attn.kv_a_proj_with_mqa",
         "model.layers.0.self_attn.o_proj",
         "model.vision_tower.encoder.layers.0.self_attn.q_proj",
+        "model.video_tower.encoder.layers.0.self_attn.q_proj",
+        "model.connector.perceiver_resampler.layers.0.self_attn.q_proj",
+        "vpm.encoder.layers.0.self_attn.q_proj",
     ]
     shapes = {f"{name}.weight": (128, 128) for name in modules} | {NAME: (128, 128)}
     shapes |= {"model.norm.weight": (128,), "model.layers.1.mlp.experts.down_proj": (4, 128, 128)}

@@ -36,7 +36,8 @@ Shape = tuple[int, ...]
 # is always correct. Engines dequantize latent attention's `kv_b_proj`, and fuse its `q_a_proj` with
 # a matrix of 576 rows.
 _MATRIX_NAME = re.compile(
-    r"(?!.*(?:visual|vision|audio|image|projector|merger))"
+    r"(?!.*(?:visual|vision|audio|image|video|speech|tower|projector|merger|resampler))"
+    r"(?!(?:.*\.)?(?:vit|vpm|apm)\.)"
     r"(?:.*\.)?layers\.\d+\..*\.(?:(?:[qkvo]|qkv|q_b|gate|up|gate_up|down)_proj|w[123])\.weight"
 )
 _STACKED_EXPERTS_NAME = re.compile(r"(.*\.experts)\.(?!\d)(?!.*bias).*")
