@@ -222,6 +222,18 @@ for is_enabled, expected in [(False, os.SCHED_OTHER), (True, os.SCHED_BATCH)]:
     subprocess.run([sys.executable, "-c", program], check=True, timeout=120)
 
 
+def test_batch_scheduling_uses_no_id_of_a_thread_that_python_did_not_start():
+    program = """import _thread, os, queue, threading
+from weightcast.system.tasks import set_batch_scheduling
+threads, changed_ids = queue.SimpleQueue(), []
+_thread.start_new_thread(lambda: threads.put(threading.current_thread()), ())
+threads.get()
+os.sched_setscheduler = lambda thread_id, *_: changed_ids.append(thread_id)
+set_batch_scheduling(False)
+assert changed_ids == [threading.get_native_id()], changed_ids"""
+    subprocess.run([sys.executable, "-c", program], check=True, timeout=120)
+
+
 async def test_load_is_ignored_on_a_host_without_inference(measure_rates):
     assert await measure_rates([{2}] * 2, engine_loads=()) == [math.inf] * 2
 

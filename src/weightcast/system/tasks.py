@@ -46,6 +46,8 @@ def set_batch_scheduling(is_enabled: bool) -> None:
     if (policy := os.SCHED_BATCH if is_enabled else os.SCHED_OTHER) != _scheduling_policy:
         _scheduling_policy = policy
         for thread in threading.enumerate():
+            if isinstance(thread, threading._DummyThread):  # It stays listed after its ID is freed.
+                continue
             with contextlib.suppress(OSError):  # It has ended, or a sandbox forbids it.
                 os.sched_setscheduler(thread.native_id or 0, policy, os.sched_param(0))
 
