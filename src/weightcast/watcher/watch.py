@@ -148,7 +148,8 @@ class CheckpointWatcher:
             return None
         if (version := self._queue.find_revoked_version(request_id)) is not None:
             logger.warning(
-                "ignored: directory=%s has the weights of version=%d, which is revoked",
+                "ignored: directory=%s has the weights of version=%d, which is revoked: "
+                "to serve them with corrected files, publish it without --watch",
                 checkpoint.directory,
                 version,
             )
