@@ -17,11 +17,12 @@ from tests.support.http_api import open_http_api
 from tests.support.operations import create_release_command
 from weightcast.config import ClusterConfig
 from weightcast.devtools.cluster.local import WEIGHTCAST_COMMAND
-from weightcast.errors import ConfigurationError, OperationTimeoutError
+from weightcast.errors import ConfigurationError, ConnectionFailedError, OperationTimeoutError
 from weightcast.fleet.messages import LogState, ReadRosterSummary, RosterSummary, RosterUpdate
 from weightcast.fleet.status import OriginHealth, read_fleet_status
 from weightcast.origin.fleet import service as fleet_service
 from weightcast.origin.planner import messages, service, supervisor
+from weightcast.origin.planner.server import PlannerServer
 from weightcast.transport.persistent import OriginConnections
 from weightcast.transport.router import Role, Router
 
@@ -181,3 +182,29 @@ async def test_planner_of_a_named_model_runs_only_while_it_is_used(monkeypatch):
         planner._read_summary(MagicMock(), ReadRosterSummary())
         await wait_until_async(lambda count=count: run_counts == [count, count])
     task.cancel()
+
+
+async def test_stopping_planner_refuses_a_new_model_without_a_traceback(monkeypatch):
+    has_started, is_stopping, may_stop = asyncio.Event(), asyncio.Event(), asyncio.Event()
+
+    async def run_service(self, process_token):
+        try:
+            has_started.set()
+            await asyncio.Event().wait()
+        finally:
+            is_stopping.set()
+            await may_stop.wait()
+
+    monkeypatch.setattr(service.PlannerService, "run", run_service)
+    config = ClusterConfig(("127.0.0.1:1",), "fleet-token-for-tests", "publish-token-for-tests")
+    planner = PlannerServer(config, config.origins[0], "token")
+    task = asyncio.create_task(planner.run())
+    await has_started.wait()
+    task.cancel()
+    await is_stopping.wait()
+    try:
+        with pytest.raises(ConnectionFailedError, match="is stopping"):
+            planner._server.find_router("new")
+    finally:
+        may_stop.set()
+        await asyncio.wait([task])

@@ -7,6 +7,7 @@ import hmac
 import ipaddress
 import logging
 import os
+import select
 import socket
 from collections.abc import Awaitable, Callable
 from contextlib import AsyncExitStack
@@ -25,6 +26,7 @@ from weightcast.system.tasks import start_task
 from weightcast.transport import handshake
 from weightcast.transport.bulk import TICKET_PART_SIZE, BulkTicket
 from weightcast.transport.connection import DIAL_TIMEOUT_SECONDS, Connection, select_cubic
+from weightcast.transport.handshake_queue import HandshakeQueue
 from weightcast.transport.listener import accept_connections, open_listener
 from weightcast.transport.router import Reply, Role, Router
 
@@ -59,6 +61,7 @@ class Server:
         self.handle_planner_socket: Callable[[socket.socket, str], object] | None = None
         self._routers = {config.model: router}
         self._tls_context = config.tls.server_context if config.tls else None
+        self._tls_handshakes = HandshakeQueue()
         self._bulk_waiters: dict[bytes, asyncio.Future[socket.socket]] = {}
         self._exit_stack = AsyncExitStack()
 
@@ -131,6 +134,10 @@ class Server:
                 elif marker:
                     tls_context = self._tls_context if marker == _TLS_RECORD_MARKER else None
                     lacks_tls = tls_context is not self._tls_context
+                    if tls_context is not None:
+                        await self._tls_handshakes.wait_for_turn()
+                        if _has_peer_closed(accepted_socket):
+                            return
                     await loop.connect_accepted_socket(
                         lambda: _AcceptedConnection(peer, self, lacks_tls),
                         accepted_socket,
@@ -165,6 +172,13 @@ async def _peek_byte(accepted_socket: socket.socket) -> bytes:
     finally:
         loop.remove_reader(accepted_socket.fileno())
     return accepted_socket.recv(1, socket.MSG_PEEK)
+
+
+def _has_peer_closed(accepted_socket: socket.socket) -> bool:
+    """Unlike a read, it sees the end of the stream behind unread bytes."""
+    poller = select.poll()
+    poller.register(accepted_socket, select.POLLRDHUP)
+    return bool(poller.poll(0))
 
 
 def _is_peer_on_this_host(transport: asyncio.BaseTransport) -> bool:

@@ -4,7 +4,7 @@ import asyncio
 import socket
 
 from weightcast.config import MAX_MODEL_COUNT, ClusterConfig
-from weightcast.errors import LimitExceededError
+from weightcast.errors import ConnectionFailedError, LimitExceededError
 from weightcast.origin.planner.service import PlannerService
 from weightcast.system.tasks import start_task
 from weightcast.transport.router import Router
@@ -21,6 +21,7 @@ class PlannerServer:
         self._handshake_tasks: set[asyncio.Task[None]] = set()
         self._service_tasks: dict[str, asyncio.Task[None]] = {}  # By model.
         self._tasks = asyncio.TaskGroup()
+        self._is_stopping = False
 
     @property
     def connection_count(self) -> int:
@@ -35,6 +36,10 @@ class PlannerServer:
         try:
             async with self._tasks:
                 self._start_service(self._server)
+                try:
+                    await asyncio.Event().wait()
+                finally:  # Connections stay open until the services have ended.
+                    self._is_stopping = True
         finally:
             for task in self._handshake_tasks:
                 task.cancel()
@@ -42,6 +47,8 @@ class PlannerServer:
 
     def _add_model(self, model: str) -> None:
         """Hosts may wait for a model that does not exist, so unused names must not accumulate."""
+        if self._is_stopping:
+            raise ConnectionFailedError(f"the planner of {self._server.address} is stopping")
         if len(self._service_tasks) >= MAX_MODEL_COUNT:
             used_models = {self._server.config.model, *(c.model for c in self._server.connections)}
             for unused_model in self._service_tasks.keys() - used_models:
