@@ -40,10 +40,13 @@ from weightcast.api.trajectory import Trajectory
 from weightcast.config import KIB, ClusterConfig
 from weightcast.engines.fields import refuse_fields
 from weightcast.errors import (
+    ErrorCode,
     GenerationError,
     InvalidRequestError,
     RequestAbortedError,
+    RequestRefusedError,
 )
+from weightcast.system.descriptors import describe_descriptor_limit, is_descriptor_reserved
 from weightcast.system.tasks import cancel_tasks
 from weightcast.transport.listener import SocketHandler, accept_connections, open_listener
 from weightcast.transport.metrics import (
@@ -109,6 +112,11 @@ def _create_error_response(error: GenerationError) -> web.Response:
     if response.status == 503:
         response.headers["Retry-After"] = str(RETRY_AFTER_SECONDS.get(error.code, 1))
     return response
+
+
+def _has_reserved_descriptor(request: web.Request) -> bool:
+    tcp_socket = request.get_extra_info("socket")
+    return tcp_socket is not None and is_descriptor_reserved(tcp_socket.fileno())
 
 
 def create_health_response(refusal: GenerationError | None, **fields: object) -> web.Response:
@@ -205,8 +213,21 @@ class ApiServer:
             return response if self._has_api_key(request) else _remove_causes(response)
 
         route_handler = handle_health_request if path.startswith("/health") else handle_request
+
+        async def handle_unless_exhausted(request: web.Request) -> web.StreamResponse:
+            if not _has_reserved_descriptor(request):
+                return await route_handler(request)
+            if path.startswith(("/health", "/metrics")):
+                response = await route_handler(request)
+            else:
+                self.outcome_counts[ErrorCode.OVERLOADED] += 1
+                error = RequestRefusedError(describe_descriptor_limit(), ErrorCode.OVERLOADED)
+                response = _create_error_response(error)
+            response.force_close()
+            return response
+
         self._application.router.add_route(
-            method, path, route_handler, expect_handler=answer_expect_header
+            method, path, handle_unless_exhausted, expect_handler=answer_expect_header
         )
 
     @asynccontextmanager

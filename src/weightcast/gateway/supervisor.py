@@ -55,8 +55,12 @@ def compute_process_count(worker_count: int, request_count: int, child_count: in
     if process_count <= 1 + child_count:
         return 1 + child_count
     child_bytes = _PROCESS_BYTES + worker_count * _WORKER_LINK_BYTES
+    try:
+        available_bytes = read_available_memory_bytes()
+    except OSError:  # At the descriptor limit, no child could start either.
+        return 1 + child_count
     # Children leave at least half of the memory to requests.
-    max_child_count = (read_available_memory_bytes() // child_bytes + child_count) // 2
+    max_child_count = (available_bytes // child_bytes + child_count) // 2
     return min(process_count, 1 + max_child_count, get_core_count(), MAX_PROCESS_COUNT)
 
 

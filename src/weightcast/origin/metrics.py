@@ -1,7 +1,9 @@
 """An origin's `/metrics`. Every origin reports the whole fleet, so aggregate those with `max`."""
 
 import asyncio
+from collections.abc import Callable
 
+from weightcast.fleet.messages import OriginHealth
 from weightcast.log.entry import get_version
 from weightcast.origin.models.registry import ModelRegistry
 from weightcast.origin.models.services import ModelServices
@@ -9,12 +11,14 @@ from weightcast.transport.metrics import METRICS_CONTENT_TYPE, Metric, assign_mo
 from weightcast.transport.server import HttpResponse
 
 
-async def report_metrics(registry: ModelRegistry) -> HttpResponse:
+async def report_metrics(
+    registry: ModelRegistry, get_health: Callable[[], OriginHealth]
+) -> HttpResponse:
     """A named model's samples have the label `model`. It has fleet metrics once a host joins."""
     default = registry.default
     all_services = default, *(model.services for model in registry.models.values())
     await asyncio.gather(*(item.fleet.update_totals() for item in all_services if item))
-    metrics = _list_model_metrics(default, registry.get_health().recovery_cause)
+    metrics = _list_model_metrics(default, get_health().recovery_cause)
     metrics += _list_fleet_metrics(default)
     metrics.append(Metric("active", "1 once the log has recovered.", int(default.log.is_active)))
     metrics.append(Metric("models", "Models, including the default.", 1 + len(registry.models)))

@@ -6,16 +6,19 @@ import logging
 import os
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from weightcast.archive.space import ArchiveSpace
 from weightcast.config import ClusterConfig, parse_address
 from weightcast.errors import ConfigurationError
-from weightcast.fleet.messages import ReadOriginHealth
+from weightcast.fleet.messages import OriginHealth, ReadOriginHealth
 from weightcast.origin.metrics import report_metrics
 from weightcast.origin.models.health import report_health
 from weightcast.origin.models.registry import ModelRegistry
 from weightcast.origin.models.services import ModelServices
 from weightcast.origin.planner.supervisor import PlannerSupervisor
 from weightcast.origin.restore import check_restore_is_complete
+from weightcast.system.descriptors import are_descriptors_exhausted, describe_descriptor_limit
 from weightcast.system.directories import lock_directory
 from weightcast.system.runtime import run_until_stopped
 from weightcast.transport.router import Router
@@ -55,9 +58,16 @@ async def serve_origin(
         default_stack = stack.enter_context(contextlib.ExitStack())
         default = ModelServices(server, address, data_directory, space, default_stack)
         registry = ModelRegistry(server, address, data_directory, space, default)
-        server.router.add(ReadOriginHealth, lambda _connection, _message: registry.get_health())
-        server.http_routes["/health"] = lambda: report_health(registry.get_health(), default.log)
-        server.http_routes["/metrics"] = lambda: report_metrics(registry)
+
+        def get_health() -> OriginHealth:
+            health = registry.get_health()
+            limit_cause = describe_descriptor_limit() if are_descriptors_exhausted() else ""
+            cause = limit_cause or health.recovery_cause
+            return replace(health, recovery_cause=cause)
+
+        server.router.add(ReadOriginHealth, lambda _connection, _message: get_health())
+        server.http_routes["/health"] = lambda: report_health(get_health(), default.log)
+        server.http_routes["/metrics"] = lambda: report_metrics(registry, get_health)
         await stack.enter_async_context(server)
         logger.info("origin started: address=%s data_directory=%s", address, data_directory)
         await run_until_stopped(stop, default.run(), registry.run(), planner.run())

@@ -13,6 +13,7 @@ from weightcast.errors import (
     ArchiveTakenOverError,
     AuthenticationError,
     ConnectionFailedError,
+    LimitExceededError,
     ModelNotFoundError,
     NotReadyError,
     WeightcastError,
@@ -31,7 +32,7 @@ logger.addHandler(logging.NullHandler())
 
 MIN_REDIAL_DELAY_SECONDS = 0.05
 MAX_REDIAL_DELAY_SECONDS = 1.0
-MAX_ABSENT_MODEL_DELAY_SECONDS = 10.0  # Each attempt costs the peer a handshake.
+MAX_ABSENT_MODEL_DELAY_SECONDS = 10.0  # Or a full peer's. Each attempt costs it a handshake.
 
 
 class PersistentConnection:
@@ -173,10 +174,8 @@ class PersistentConnection:
                 if time.monotonic() - connect_time > MAX_REDIAL_DELAY_SECONDS:
                     delay_seconds = MIN_REDIAL_DELAY_SECONDS
             seconds = delay_seconds * private_random.uniform(0.5, 1.0)
-            is_model_absent = isinstance(self.last_error, ModelNotFoundError)
-            max_seconds = (
-                MAX_ABSENT_MODEL_DELAY_SECONDS if is_model_absent else MAX_REDIAL_DELAY_SECONDS
-            )
+            is_refused = isinstance(self.last_error, ModelNotFoundError | LimitExceededError)
+            max_seconds = MAX_ABSENT_MODEL_DELAY_SECONDS if is_refused else MAX_REDIAL_DELAY_SECONDS
             is_requested = await wait_for_event(self._dial_requested, min(seconds, max_seconds))
             delay_seconds = (
                 MIN_REDIAL_DELAY_SECONDS if is_requested else min(2 * delay_seconds, max_seconds)

@@ -18,10 +18,12 @@ from weightcast.config import ClusterConfig, check_model_name
 from weightcast.errors import (
     AuthenticationError,
     ConnectionFailedError,
+    LimitExceededError,
     ModelNotFoundError,
     ProtocolError,
     ProtocolVersionError,
 )
+from weightcast.system.descriptors import describe_descriptor_limit, is_descriptor_reserved
 from weightcast.system.tasks import start_task
 from weightcast.transport import handshake
 from weightcast.transport.bulk import TICKET_PART_SIZE, BulkTicket
@@ -138,8 +140,9 @@ class Server:
                         await self._tls_handshakes.wait_for_turn()
                         if _has_peer_closed(accepted_socket):
                             return
+                    is_reserved = is_descriptor_reserved(accepted_socket.fileno())
                     await loop.connect_accepted_socket(
-                        lambda: _AcceptedConnection(peer, self, lacks_tls),
+                        lambda: _AcceptedConnection(peer, self, lacks_tls, is_reserved),
                         accepted_socket,
                         ssl=tls_context,
                     )
@@ -190,12 +193,18 @@ def _is_peer_on_this_host(transport: asyncio.BaseTransport) -> bool:
 
 
 class _AcceptedConnection(Connection):
-    """Answers the handshake or one HTTP request; only an authenticated peer gets the router."""
+    """Answers the handshake or one HTTP request; only an authenticated peer gets the router.
 
-    def __init__(self, peer: str, server: Server, lacks_tls: bool) -> None:
+    If its descriptor `is_reserved`, that peer must have the publish token, as no host does.
+    """
+
+    def __init__(
+        self, peer: str, server: Server, lacks_tls: bool, is_reserved: bool = False
+    ) -> None:
         super().__init__(peer, _HANDSHAKE_ROUTER)
         self._server = server
         self._lacks_tls = lacks_tls
+        self._is_reserved = is_reserved
         self._is_control = False
         self._next_encoder_key: bytes | None = None
         self._http_request = b""
@@ -290,6 +299,10 @@ class _AcceptedConnection(Connection):
                 f"{self._server.address} rejected the {hello.role} token: "
                 f"WEIGHTCAST_{hello.role.upper()}_TOKEN differs between the two processes"
             )
+        if self._is_reserved and hello.role is not Role.PUBLISH:
+            self.router = Router()
+            loop.call_soon(self.close)
+            raise LimitExceededError(f"{self._server.address}: {describe_descriptor_limit()}")
         self.router = self._server.find_router(proof.model)
         self.role, self.model = hello.role, proof.model
         self.is_background = proof.is_background

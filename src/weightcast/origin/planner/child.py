@@ -13,6 +13,7 @@ import msgspec
 from weightcast.config import load_config
 from weightcast.origin.planner.server import PlannerServer
 from weightcast.origin.planner.supervisor import PING_INTERVAL_SECONDS, ChildArguments
+from weightcast.system.descriptors import get_reserved_descriptors
 from weightcast.system.parent_process import exit_with_parent
 from weightcast.system.runtime import run_service, run_until_stopped
 from weightcast.transport.tls_copies import select_tls_copies
@@ -37,7 +38,11 @@ async def serve_planner(arguments: ChildArguments, stop: asyncio.Event) -> None:
                     peer = b""
                 if not peer:
                     os._exit(0)  # At once, so that hosts select another origin.
+                reserve = get_reserved_descriptors()
                 for descriptor in descriptors:  # None arrives at the descriptor limit.
+                    if descriptor in reserve[len(reserve) // 2 :]:  # For the planner's own dials.
+                        os.close(descriptor)
+                        continue
                     accepted_socket = socket.socket(fileno=descriptor)
                     accepted_socket.setblocking(False)
                     server.add_socket(accepted_socket, peer.decode())

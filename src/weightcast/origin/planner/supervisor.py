@@ -21,6 +21,7 @@ import msgspec
 from weightcast.config import ClusterConfig, TlsConfig
 from weightcast.origin.planner.messages import PROCESS_TOKEN
 from weightcast.origin.planner.server import PlannerServer
+from weightcast.system.descriptors import is_descriptor_reserved
 from weightcast.system.runtime import run_until_stopped
 from weightcast.system.tasks import run_all
 from weightcast.transport.tls_copies import copy_tls_files
@@ -32,6 +33,7 @@ MAX_SHARED_CONNECTION_COUNT = 200
 # Added per index in the origin list, so that a growing fleet always has a settled planner.
 CONNECTION_COUNT_STEP = 50
 MAX_QUEUED_SOCKET_COUNT = 4096
+MAX_QUEUED_RESERVED_COUNT = 8  # A hung planner must leave reserved descriptors for `/health`.
 SEND_RETRY_SECONDS = 0.005
 PING_INTERVAL_SECONDS = 1.0
 MAX_MISSED_PING_COUNT = 20  # Counted, so a pause of the origin does not count against the child.
@@ -56,9 +58,11 @@ class PlannerSupervisor:
         self._sockets = asyncio.Queue[tuple[socket.socket, str]](MAX_QUEUED_SOCKET_COUNT)
 
     def add_socket(self, accepted_socket: socket.socket, peer: str) -> None:
-        try:
+        is_reserved = is_descriptor_reserved(accepted_socket.fileno())
+        max_count = MAX_QUEUED_RESERVED_COUNT if is_reserved else MAX_QUEUED_SOCKET_COUNT
+        if self._sockets.qsize() < max_count:
             self._sockets.put_nowait((accepted_socket, peer))
-        except asyncio.QueueFull:
+        else:
             accepted_socket.close()  # The peer dials again.
 
     async def run(self) -> None:
