@@ -83,17 +83,26 @@ async def test_burst_of_handshakes_is_spread_over_iterations_of_the_loop(server)
     assert max(counts.values()) <= 2 * MIN_BATCH_COUNT
 
 
-@pytest.mark.parametrize(("iteration_seconds", "batch_count"), [(0.0, MIN_BATCH_COUNT), (0.5, 50)])
-async def test_newest_waiters_go_first_and_a_busy_loop_releases_more(
-    monkeypatch, iteration_seconds, batch_count
+@pytest.mark.parametrize(
+    ("iteration_seconds", "wait_seconds", "expected_indices"),
+    [
+        (0.0, 0.0, range(MIN_BATCH_COUNT)),
+        (0.5, 0.5, range(50)),
+        (0.0, 5.0, range(DIALER_COUNT - MIN_BATCH_COUNT, DIALER_COUNT)),
+    ],
+)
+async def test_busy_loop_releases_more_waiters_and_a_slow_queue_its_newest(
+    monkeypatch, iteration_seconds, wait_seconds, expected_indices
 ):
-    clock = itertools.count(step=iteration_seconds)
-    monkeypatch.setattr(handshake_queue, "time", SimpleNamespace(thread_time=lambda: next(clock)))
+    clock = SimpleNamespace(
+        thread_time=itertools.count(step=iteration_seconds).__next__,
+        monotonic=itertools.chain([0.0] * DIALER_COUNT, itertools.repeat(wait_seconds)).__next__,
+    )
+    monkeypatch.setattr(handshake_queue, "time", clock)
     queue = HandshakeQueue()
     tasks = [asyncio.create_task(queue.wait_for_turn()) for _ in range(DIALER_COUNT)]
     while not any(task.done() for task in tasks):
         await asyncio.sleep(0)
-    expected = [False] * (DIALER_COUNT - batch_count) + [True] * batch_count
-    assert [task.done() for task in tasks] == expected
-    tasks[0].cancel()
-    await asyncio.gather(*tasks[1:])
+    assert [index for index, task in enumerate(tasks) if task.done()] == list(expected_indices)
+    await cancel_tasks([tasks.pop(60)])
+    await asyncio.gather(*tasks)
