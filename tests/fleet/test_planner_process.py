@@ -1,6 +1,7 @@
 """An origin's planner: its process in a large fleet, and its idle models."""
 
 import asyncio
+import contextlib
 import os
 import re
 import signal
@@ -12,9 +13,9 @@ import pytest
 import trustme
 
 import weightcast
-from tests.support.cluster import wait_until_async
+from tests.support.cluster import wait_until, wait_until_async
 from tests.support.http_api import open_http_api
-from tests.support.operations import create_release_command
+from tests.support.operations import create_release_command, send_request
 from weightcast.config import ClusterConfig
 from weightcast.devtools.cluster.local import WEIGHTCAST_COMMAND
 from weightcast.errors import ConfigurationError, ConnectionFailedError, OperationTimeoutError
@@ -139,7 +140,7 @@ async def test_planner_process_that_sends_no_pings_is_given_up(monkeypatch):
     channel, child_channel = socket.socketpair()
     with channel, child_channel, pytest.raises(ChildProcessError, match="missed"):
         channel.setblocking(False)
-        await supervisor._watch_pings(channel, lambda: None)
+        await supervisor.PlannerSupervisor(MagicMock(), "")._watch_pings(channel, lambda: None)
 
 
 async def test_pins_outlast_a_planner_until_the_next_has_a_complete_roster(tmp_path, monkeypatch):
@@ -208,3 +209,23 @@ async def test_stopping_planner_refuses_a_new_model_without_a_traceback(monkeypa
     finally:
         may_stop.set()
         await asyncio.wait([task])
+
+
+def test_origin_is_unhealthy_while_its_planner_hangs(start_cluster):
+    cluster = start_cluster(origin_count=1, agent_count=0, gateway_count=0)
+    (origin,) = cluster.origins
+    origin.command[: len(WEIGHTCAST_COMMAND)] = create_release_command(
+        "origin.planner.supervisor", "MAX_SHARED_CONNECTION_COUNT", 0
+    )
+    origin.restart()
+    wait_until(lambda: list_planner_ids(origin) and cluster.is_healthy(origin))
+    os.kill(process_id := list_planner_ids(origin)[-1], signal.SIGSTOP)
+
+    def is_hang_reported():
+        status, text = send_request(cluster, origin, "/health")
+        return status == 503 and "planner process has missed" in text
+
+    wait_until(is_hang_reported)
+    with contextlib.suppress(ProcessLookupError):  # The origin may have replaced it.
+        os.kill(process_id, signal.SIGCONT)
+    wait_until(lambda: cluster.is_healthy(origin))

@@ -1,17 +1,11 @@
 """Open bugs of the planner and of the allocation of versions."""
 
-import os
-import signal
 from unittest.mock import MagicMock
 
 import pytest
 
-from tests.fleet.test_planner_process import list_planner_ids
 from tests.support.allocation import HEAD_VERSION, EngineHost, Fleet
-from tests.support.cluster import wait_until
-from tests.support.operations import create_release_command, send_request
 from tests.support.throughput_model import AllocatorPolicy, Scenario, simulate_fleet
-from weightcast.devtools.cluster.local import WEIGHTCAST_COMMAND
 from weightcast.versions.admission import AdmissionRecord
 from weightcast.versions.state import WorkerTarget
 from weightcast.worker.version_set import VersionSet
@@ -48,16 +42,3 @@ def test_keeper_keeps_its_fallback_across_an_agent_restart_if_only_others_failed
     version_set.admitted_version, version_set.kept_version = 2, 1
     version_set._observe_agent(AdmissionRecord(agent_id="new", current_version=3), 0.0)
     assert version_set.lease_version == 2
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="/health ignores the planner")
-def test_origin_is_unhealthy_while_its_planner_hangs(start_cluster):
-    cluster = start_cluster(origin_count=1, agent_count=0, gateway_count=0)
-    (origin,) = cluster.origins
-    origin.command[: len(WEIGHTCAST_COMMAND)] = create_release_command(
-        "origin.planner.supervisor", "MAX_SHARED_CONNECTION_COUNT", 0
-    )
-    origin.restart()
-    wait_until(lambda: list_planner_ids(origin) and cluster.is_healthy(origin))
-    os.kill(list_planner_ids(origin)[-1], signal.SIGSTOP)
-    wait_until(lambda: "planner" in send_request(cluster, origin, "/health")[1], 5)

@@ -17,6 +17,7 @@ from weightcast.origin.models.health import report_health
 from weightcast.origin.models.registry import ModelRegistry
 from weightcast.origin.models.services import ModelServices
 from weightcast.origin.planner.supervisor import PlannerSupervisor
+from weightcast.origin.reachability import ReachabilityCheck
 from weightcast.origin.restore import check_restore_is_complete
 from weightcast.system.descriptors import are_descriptors_exhausted, describe_descriptor_limit
 from weightcast.system.directories import lock_directory
@@ -58,11 +59,17 @@ async def serve_origin(
         default_stack = stack.enter_context(contextlib.ExitStack())
         default = ModelServices(server, address, data_directory, space, default_stack)
         registry = ModelRegistry(server, address, data_directory, space, default)
+        reachability = ReachabilityCheck(address, default.peers)
 
         def get_health() -> OriginHealth:
             health = registry.get_health()
             limit_cause = describe_descriptor_limit() if are_descriptors_exhausted() else ""
-            cause = limit_cause or health.recovery_cause
+            cause = (
+                limit_cause
+                or health.recovery_cause
+                or reachability.describe_failure()
+                or planner.error
+            )
             return replace(health, recovery_cause=cause)
 
         server.router.add(ReadOriginHealth, lambda _connection, _message: get_health())
@@ -70,4 +77,6 @@ async def serve_origin(
         server.http_routes["/metrics"] = lambda: report_metrics(registry, get_health)
         await stack.enter_async_context(server)
         logger.info("origin started: address=%s data_directory=%s", address, data_directory)
-        await run_until_stopped(stop, default.run(), registry.run(), planner.run())
+        await run_until_stopped(
+            stop, default.run(), registry.run(), planner.run(), reachability.run()
+        )

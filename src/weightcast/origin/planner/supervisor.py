@@ -37,6 +37,7 @@ MAX_QUEUED_RESERVED_COUNT = 8  # A hung planner must leave reserved descriptors 
 SEND_RETRY_SECONDS = 0.005
 PING_INTERVAL_SECONDS = 1.0
 MAX_MISSED_PING_COUNT = 20  # Counted, so a pause of the origin does not count against the child.
+UNHEALTHY_MISSED_PING_COUNT = 3
 MIN_RESTART_INTERVAL_SECONDS = 1.0
 EXIT_TIMEOUT_SECONDS = 1.0
 
@@ -53,6 +54,7 @@ class ChildArguments(msgspec.Struct, frozen=True):
 
 class PlannerSupervisor:
     def __init__(self, config: ClusterConfig, address: str) -> None:
+        self.error = ""  # From a hang or an exit of the child until the next ping.
         self._config = config
         self._address = address
         self._sockets = asyncio.Queue[tuple[socket.socket, str]](MAX_QUEUED_SOCKET_COUNT)
@@ -74,6 +76,7 @@ class PlannerSupervisor:
                 try:
                     await self._run_child(tls_descriptors)
                 except OSError as error:
+                    self.error = f"the planner process is being replaced: {error}"
                     logger.warning("planner process failed: error=%r", str(error))
                 await asyncio.sleep(start_seconds + MIN_RESTART_INTERVAL_SECONDS - time.monotonic())
 
@@ -121,7 +124,7 @@ class PlannerSupervisor:
             logger.info("planner process started: process_id=%d", child.pid)
             channel.setblocking(False)
             try:
-                await run_all([self._send_sockets(channel), _watch_pings(channel, child.poll)])
+                await run_all([self._send_sockets(channel), self._watch_pings(channel, child.poll)])
             finally:
                 child.kill()
                 with contextlib.suppress(subprocess.TimeoutExpired):
@@ -134,6 +137,21 @@ class PlannerSupervisor:
                 while not _try_sending_socket(channel, accepted_socket, peer):
                     await asyncio.sleep(SEND_RETRY_SECONDS)
 
+    async def _watch_pings(
+        self, channel: socket.socket, get_exit_code: Callable[[], int | None]
+    ) -> None:
+        missed_count = 0
+        while missed_count < MAX_MISSED_PING_COUNT:
+            if missed_count >= UNHEALTHY_MISSED_PING_COUNT:
+                self.error = f"the planner process has missed {missed_count} pings"
+            missed_count += 1
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(PING_INTERVAL_SECONDS):
+                    if not await asyncio.get_running_loop().sock_recv(channel, 1):
+                        raise ChildProcessError(f"it has ended: exit_code={get_exit_code()}")
+                missed_count, self.error = 0, ""
+        raise ChildProcessError(f"it has missed {MAX_MISSED_PING_COUNT} pings")
+
     def _close_sockets(self) -> None:
         while not self._sockets.empty():
             self._sockets.get_nowait()[0].close()
@@ -145,15 +163,3 @@ def _try_sending_socket(channel: socket.socket, accepted_socket: socket.socket, 
     except BlockingIOError:
         return False
     return True
-
-
-async def _watch_pings(channel: socket.socket, get_exit_code: Callable[[], int | None]) -> None:
-    missed_count = 0
-    while missed_count < MAX_MISSED_PING_COUNT:
-        missed_count += 1
-        with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(PING_INTERVAL_SECONDS):
-                if not await asyncio.get_running_loop().sock_recv(channel, 1):
-                    raise ChildProcessError(f"it has ended: exit_code={get_exit_code()}")
-            missed_count = 0
-    raise ChildProcessError(f"it has missed {MAX_MISSED_PING_COUNT} pings")
