@@ -15,7 +15,12 @@ from weightcast.fleet.roster import Roster
 from weightcast.fleet.timing import ORIGIN_REPLY_TIMEOUT_SECONDS, compute_planner_timeout
 from weightcast.format.partition import Partition
 from weightcast.origin.planner import messages
-from weightcast.origin.planner.roster_queries import compute_totals, find_holders, find_pins
+from weightcast.origin.planner.roster_queries import (
+    compute_totals,
+    find_holders,
+    find_pins,
+    shorten_errors,
+)
 from weightcast.system.runtime import wait_for_event
 from weightcast.system.tasks import run_all
 from weightcast.timeline.messages import ActivationTimes, ReadActivationTimes
@@ -106,7 +111,7 @@ class OriginLink:
 
     def _read_details(self, _: Connection, message: messages.ReadRosterDetails) -> RosterUpdate:
         return RosterUpdate(
-            list(self._roster.reports.values()),
+            shorten_errors(self._roster.reports.values()),
             self._roster.list_removed_addresses(),
             self._get_summary(),
             message.log.head_version,
