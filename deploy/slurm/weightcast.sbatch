@@ -44,6 +44,7 @@ for path in "$run_directory"/state-*; do
         exit 1
     fi
 done
+rm -f "$run_directory/tls/server.pem" # It names the nodes of an earlier job.
 tls_variables=$(weightcast certificates "$run_directory/tls" "${nodes[@]}")
 eval "$tls_variables"
 if [[ ! -v ORIGIN_DIRECTORY ]] && ! flock --nonblock "$run_directory/flock.test" true; then

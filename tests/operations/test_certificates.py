@@ -11,6 +11,7 @@ from pathlib import Path
 import pytest
 
 from tests.support.operations import assert_refused, run_commands
+from weightcast.devtools.cluster.local import WEIGHTCAST_COMMAND
 from weightcast.transport.certificates import create_certificates
 
 
@@ -38,6 +39,28 @@ def test_each_certificate_of_one_authority_covers_only_its_hosts(tmp_path):
     assert [host for host in hosts if is_trusted(fleet, origin, host)] == origin_hosts
     assert [host for host in hosts if is_trusted(origin, fleet, host)] == fleet_hosts
     assert [path.stat().st_mode & 0o777 for path in tmp_path.glob("*.key")] == [0o600] * 3
+
+
+def test_replaced_certificate_keeps_its_hosts_unless_it_was_deleted(tmp_path):
+    hosts = ["a", "10.0.0.1", "b"]
+    create_certificates(tmp_path, hosts[:2], "server", 1)
+    tls = create_certificates(tmp_path, ["b", "a"], "server", 1)
+    assert [host for host in hosts if is_trusted(tls, tls, host)] == hosts
+    (tmp_path / "server.pem").unlink()
+    tls = create_certificates(tmp_path, ["b"], "server", 1)
+    assert [host for host in hosts if is_trusted(tls, tls, host)] == ["b"]
+
+
+@pytest.mark.parametrize("is_renewal", [False, True])
+def test_failed_write_changes_no_file(tmp_path, is_renewal):
+    if is_renewal:
+        create_certificates(tmp_path, ["a"], "server", 1)
+    contents = {path: path.read_bytes() for path in tmp_path.iterdir()}
+    program = ["prlimit", "--fsize=400", *WEIGHTCAST_COMMAND]  # Only a key fits.
+    environment = os.environ | {"PYTHONDONTWRITEBYTECODE": "1"}
+    results = run_commands([["certificates", tmp_path, "a"]], environment, program)
+    assert_refused(results, "File too large")
+    assert {path: path.read_bytes() for path in tmp_path.iterdir()} == contents
 
 
 def test_invalid_input_changes_no_file(tmp_path):

@@ -15,7 +15,9 @@ def run_certificates(
         list[str],
         typer.Argument(help="The advertised host names or IP addresses, or `*.DOMAIN.TLD`."),
     ],
-    name: Annotated[str, typer.Option(help="Writes or replaces NAME.pem and NAME.key.")] = "server",
+    name: Annotated[
+        str, typer.Option(help="Writes NAME.pem and NAME.key. Existing host names stay.")
+    ] = "server",
     validity_days: Annotated[
         int, typer.Option(min=1, max=3650, help="The certificate's lifetime.")
     ] = 365,

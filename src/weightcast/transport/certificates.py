@@ -37,15 +37,20 @@ _Identity = tuple[x509.Certificate, ec.EllipticCurvePrivateKey]
 def create_certificates(
     directory: Path, hosts: Sequence[str], name: str, validity_days: int
 ) -> TlsConfig:
-    """Write NAME.pem and NAME.key, and first ca.pem and ca.key unless either exists."""
+    """Write NAME.pem and NAME.key, and first ca.pem and ca.key unless either exists.
+
+    The certificate keeps the host names of the NAME.pem that it replaces.
+    """
     if name == "ca" or not re.fullmatch(r"\w[\w.-]{0,63}", name, re.ASCII):
         raise ConfigurationError(f"{name=} is not a file name of 1 to 64 characters other than ca")
-    if sum(len(host) + 2 for host in hosts) > MAX_HOST_LIST_BYTES:
+    names = [*_read_host_names(directory / f"{name}.pem"), *map(_parse_host, hosts)]
+    names = list(dict.fromkeys(names))
+    if sum(len(str(item.value)) + 2 for item in names) > MAX_HOST_LIST_BYTES:
         raise LimitExceededError(
-            f"{len(hosts)} host names exceed {MAX_HOST_LIST_BYTES} bytes: use a wildcard, or "
-            "several certificates with --name"
+            f"{len(hosts)} host names exceed {MAX_HOST_LIST_BYTES} bytes, with those that "
+            f"{name}.pem already has: use a wildcard, or several certificates with --name"
         )
-    alternative_names = x509.SubjectAlternativeName(map(_parse_host, dict.fromkeys(hosts)))
+    alternative_names = x509.SubjectAlternativeName(names)
     directory.mkdir(parents=True, exist_ok=True)
     if not any(os.path.lexists(directory / file_name) for file_name in ("ca.pem", "ca.key")):
         _write_identity(directory, "ca", AUTHORITY_VALIDITY_DAYS, None, _AUTHORITY_KEY_USAGE)
@@ -53,6 +58,14 @@ def create_certificates(
     authority = _load_authority(directory)
     _write_identity(directory, name, validity_days, authority, alternative_names, usage)
     return TlsConfig(*(str(directory / item) for item in ("ca.pem", f"{name}.pem", f"{name}.key")))
+
+
+def _read_host_names(path: Path) -> list[x509.GeneralName]:
+    try:
+        extensions = x509.load_pem_x509_certificate(path.read_bytes()).extensions
+        return list(extensions.get_extension_for_class(x509.SubjectAlternativeName).value)
+    except (FileNotFoundError, ValueError, x509.ExtensionNotFound):
+        return []
 
 
 def _parse_host(host: str) -> x509.GeneralName:
@@ -109,12 +122,11 @@ def _write_identity(
     encoding, key_format = serialization.Encoding.PEM, serialization.PrivateFormat.PKCS8
     encoded_key = key.private_bytes(encoding, key_format, serialization.NoEncryption())
     encoded_certificate = builder.sign(issuer_key, hashes.SHA256()).public_bytes(encoding)
-    _replace_file(directory / f"{name}.key", encoded_key, 0o600)
-    _replace_file(directory / f"{name}.pem", encoded_certificate, 0o644)
-
-
-def _replace_file(path: Path, content: bytes, mode: int) -> None:
-    with tempfile.NamedTemporaryFile(dir=path.parent, delete=False) as file:
-        file.write(content)
-        os.fchmod(file.fileno(), mode)
-    os.replace(file.name, path)
+    files = {f"{name}.key": (encoded_key, 0o600), f"{name}.pem": (encoded_certificate, 0o644)}
+    # Both are written before either is renamed, so a full disk leaves no half of a pair.
+    with tempfile.TemporaryDirectory(dir=directory) as staging_directory:
+        for file_name, (content, mode) in files.items():
+            (path := Path(staging_directory, file_name)).write_bytes(content)
+            path.chmod(mode)
+        for file_name in files:
+            os.replace(Path(staging_directory, file_name), directory / file_name)
