@@ -1,3 +1,4 @@
+import contextlib
 import json
 import os
 import re
@@ -18,6 +19,7 @@ from tests.support.claims import read_owner_state
 from tests.support.cluster import find_marked_processes, list_cluster_directories, wait_until
 from weightcast.archive.objects.bucket import Bucket
 from weightcast.archive.objects.log import PredecessorState
+from weightcast.cli.cluster import write_private_file
 from weightcast.cli.main import create_app
 from weightcast.config import KIB, MIB
 from weightcast.devtools.bench.synthetic_model import SyntheticModel
@@ -26,6 +28,7 @@ from weightcast.devtools.cluster.local import WEIGHTCAST_COMMAND, ClusterSpec, L
 from weightcast.devtools.cluster.network import LoopbackNetwork
 from weightcast.errors import ConfigurationError
 from weightcast.log.lease_file import LEASE_FILE_NAME, MARKER_DIRECTORY
+from weightcast.system.reaper import Reaper
 
 
 def is_ready(opener: urllib.request.OpenerDirector, url: str) -> bool:
@@ -67,6 +70,15 @@ def test_printed_settings_publish_and_generate_until_sigterm(tmp_path, monkeypat
     assert launcher.returncode == 0
     wait_until(lambda: not find_marked_processes(f"TMPDIR={tmp_path}"))
     assert directories and not any(directory.exists() for directory in directories)
+    assert not environment_path.exists()
+
+
+def test_environment_file_of_a_newer_cluster_is_kept(tmp_path):
+    write_private_file(path := tmp_path / "cluster.env", "old")
+    with contextlib.closing(Reaper()) as reaper:
+        reaper.register_file(path)
+        write_private_file(path, "new")
+    assert path.read_text() == "new"
 
 
 def find_lease_marker(data_directory):

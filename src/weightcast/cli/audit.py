@@ -1,12 +1,12 @@
 """`weightcast audit`"""
 
-import sys
 from pathlib import Path
 from typing import Annotated
 
 import typer
 
 from weightcast.cli.options import ArchiveUrlOption, JsonOption, ModelOption, OriginsOption
+from weightcast.cli.output import print_diagnostic, print_result
 from weightcast.cli.progress import run_with_progress
 from weightcast.config import DEFAULT_MODEL
 from weightcast.system.diagnostics import escape_unprintable
@@ -81,7 +81,7 @@ def run_audit(
             ),
         )
     except Exception as error:  # Status 1 would report a wrong output.
-        print(f"weightcast audit: error: {describe_error(error)}", file=sys.stderr)
+        print_diagnostic(f"weightcast audit: error: {describe_error(error)}")
         raise typer.Exit(INVALID_EXIT_STATUS) from error
     for finding in report.findings:
         version = (
@@ -91,9 +91,9 @@ def run_audit(
         )
         location = f"{file}:{finding.line_number}"
         line = f"{location}: {finding.outcome}{version}: {finding.message}"
-        print(escape_unprintable(line), file=sys.stderr)
+        print_diagnostic(escape_unprintable(line))
     for name, numbers in report.unavailable_versions_by_model.items():
         versions = _name_model(name) + ", ".join(map(str, numbers))
-        print(f"the weights of these versions are no longer archived: {versions}", file=sys.stderr)
-    print(msgspec.json.encode(report).decode() if json_output else report.format_summary())
+        print_diagnostic(f"the weights of these versions are no longer archived: {versions}")
+    print_result(msgspec.json.encode(report).decode() if json_output else report.format_summary())
     raise typer.Exit(report.exit_status)

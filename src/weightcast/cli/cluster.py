@@ -73,7 +73,7 @@ def start_cluster(
     worker_arguments: Annotated[str, typer.Option(help="More options for each worker.")] = "",
     ip_address: Annotated[str, typer.Option(help="The IPv4 address to listen on.")] = "127.0.0.1",
     environment_file: Annotated[
-        Path | None, typer.Option(dir_okay=False, help="Also write the export lines to this file.")
+        Path | None, typer.Option(dir_okay=False, help="Also keep the export lines in this file.")
     ] = None,
     log_directory: LogDirectoryOption = None,
     json_output: JsonOption = False,
@@ -134,6 +134,7 @@ def start_cluster(
         )
         if environment_file is not None:
             write_private_file(environment_file, exports)
+            cluster.reaper.register_file(environment_file)
         if json_output:
             processes = [
                 {"name": process.name, "address": process.address, "pid": process.pid}

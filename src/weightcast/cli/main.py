@@ -10,6 +10,7 @@ from typing import Annotated
 import typer
 
 import weightcast
+from weightcast.cli.output import discard_unwritten_output, print_diagnostic
 from weightcast.errors import WeightcastError
 from weightcast.system.diagnostics import escape_lines, escape_unprintable
 
@@ -114,7 +115,13 @@ def main() -> None:
     # Only the invoked command is imported: thousands of server processes can share a machine.
     app = create_app([command_name] if command_name in COMMAND_PANELS else COMMAND_PANELS)
     try:
-        app(prog_name="weightcast")
+        try:
+            app(prog_name="weightcast")
+        finally:
+            if sys.stdout is not None:
+                sys.stdout.flush()
     except* (WeightcastError, OSError) as errors:
-        print(f"weightcast {command_name}: error: {describe_error(errors)}", file=sys.stderr)
+        if sys.stdout is not None:
+            discard_unwritten_output(sys.stdout)
+        print_diagnostic(f"weightcast {command_name}: error: {describe_error(errors)}")
         sys.exit(ERROR_EXIT_STATUS)

@@ -17,6 +17,7 @@ from weightcast.cli.options import (
     parse_metadata,
     parse_version,
 )
+from weightcast.cli.output import print_result
 from weightcast.cli.progress import show_progress
 from weightcast.config import DEFAULT_MODEL, check_model_name
 from weightcast.errors import ConfigurationError
@@ -175,4 +176,4 @@ def run_publish(
             results = [publish_path(path, request_id, {})]
         for published in results:
             summary = f"published version {published.version}, digest {published.digest}"
-            print(json.dumps(vars(published)) if json_output else summary, flush=True)
+            print_result(json.dumps(vars(published)) if json_output else summary)

@@ -6,6 +6,7 @@ from typing import Annotated
 import typer
 
 from weightcast.cli.options import HeadVersionsOption, OnlyDefaultModelOption, parse_head_versions
+from weightcast.cli.output import print_result
 from weightcast.config import DEFAULT_MODEL
 
 
@@ -59,24 +60,24 @@ def run_restore(
             has_only_default_model=only_default_model,
         )
     )
-    print(
+    print_result(
         f"Prepared {data_directory}: cluster_id={settings.cluster_id} "
         f"origin_count={settings.origin_count}"
     )
     for model, entry in sorted(entries.items()):
         prefix = "" if entries.keys() == {DEFAULT_MODEL} else f"{model}: "
-        print(
+        print_result(
             f"{prefix}Version {entry.version} has the content of version {entry.rollback_version}, "
             f"digest {entry.digest}. Versions after {entry.parent_version} are lost."
             if entry
             else f"{prefix}The backup has no version, so the next one is version {next_version}."
         )
     if entries.keys() == {DEFAULT_MODEL} and not only_default_model:
-        print(
+        print_result(
             "Requests whose `model` is not `default` will get 404. If the cluster has never had "
             "a named model, restore again with --only-default-model to accept any name."
         )
-    print(
+    print_result(
         "Models and revocations after the backup, and all sessions, are lost. Repeat any such "
         "revocation.\nIf a version above is one of those revoked, restore again into an empty "
         "directory, with another --head-version.\n"

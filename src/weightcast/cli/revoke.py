@@ -5,6 +5,7 @@ from typing import Annotated
 import typer
 
 from weightcast.cli.options import ModelOption, OriginsOption, parse_version
+from weightcast.cli.output import print_result
 from weightcast.config import DEFAULT_MODEL
 
 
@@ -45,4 +46,4 @@ def run_revoke(
         model=model,
         origins=origins,
     )
-    print(f"revoked version {version}")
+    print_result(f"revoked version {version}")

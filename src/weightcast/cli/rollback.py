@@ -6,6 +6,7 @@ from typing import Annotated
 import typer
 
 from weightcast.cli.options import JsonOption, ModelOption, OriginsOption, parse_version
+from weightcast.cli.output import print_result
 from weightcast.config import DEFAULT_MODEL
 
 
@@ -30,9 +31,9 @@ def run_rollback(
         origins=origins,
     )
     if json_output:
-        print(json.dumps({"version": published.version, "digest": published.digest}))
+        print_result(json.dumps({"version": published.version, "digest": published.digest}))
     else:
-        print(
+        print_result(
             f"published version {published.version} with the content of version "
             f"{published.rollback_version}, digest {published.digest}"
         )

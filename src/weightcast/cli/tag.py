@@ -11,6 +11,7 @@ from weightcast.cli.options import (
     VersionArgument,
     parse_version,
 )
+from weightcast.cli.output import print_result
 from weightcast.config import DEFAULT_MODEL
 
 
@@ -40,4 +41,4 @@ def run_tag(
         timeout_seconds=timeout_seconds,
         origins=origins,
     )
-    print(f"tagged version {number} as {name}")
+    print_result(f"tagged version {number} as {name}")

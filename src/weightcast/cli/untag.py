@@ -5,6 +5,7 @@ from typing import Annotated
 import typer
 
 from weightcast.cli.options import MajorityTimeoutOption, ModelOption, OriginsOption
+from weightcast.cli.output import print_result
 from weightcast.config import DEFAULT_MODEL
 
 
@@ -18,4 +19,4 @@ def run_untag(
     from weightcast.publisher.tags import remove_tag
 
     remove_tag(name, model=model, timeout_seconds=timeout_seconds, origins=origins)
-    print(f"removed the tag {name}")
+    print_result(f"removed the tag {name}")

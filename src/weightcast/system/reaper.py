@@ -33,10 +33,16 @@ class Reaper:
         )
         self.process_group = self._process.pid
 
-    def register_resource(self, kind: Literal["directory", "glob", "namespace"], name: str) -> None:
+    def register_resource(
+        self, kind: Literal["directory", "file", "glob", "namespace"], name: str
+    ) -> None:
         assert self._process.stdin is not None
         self._process.stdin.write(json.dumps([kind, name]).encode() + b"\n")
         self._process.stdin.flush()
+
+    def register_file(self, path: Path) -> None:
+        """Register the present file at `path`. One that replaces it stays."""
+        self.register_resource("file", f"{_read_file_identity(path)} {path.absolute()}")
 
     def create_directory(self, parent: Path | None = None, prefix: str = "weightcast-") -> Path:
         """Create a private temporary directory, by default in $TMPDIR, and register it."""
@@ -66,6 +72,11 @@ def remove_directory(path: str) -> None:
         time.sleep(0.1)
 
 
+def _read_file_identity(path: Path | str) -> str:
+    status = os.lstat(path)
+    return f"{status.st_ino}:{status.st_mtime_ns}"
+
+
 def main() -> None:
     # The kernel sends SIGHUP to an orphaned process group that has a stopped member.
     for signal_number in (signal.SIGHUP, signal.SIGINT, signal.SIGTERM):
@@ -80,6 +91,11 @@ def main() -> None:
     for kind, name in resources:
         if kind == "directory":
             remove_directory(name)
+        elif kind == "file":
+            identity, _, path = name.partition(" ")
+            with contextlib.suppress(OSError):
+                if _read_file_identity(path) == identity:
+                    os.unlink(path)
         elif kind == "glob":
             for path in glob.glob(name):
                 Path(path).unlink(missing_ok=True)
