@@ -6,8 +6,8 @@ Each client is the `PersistentConnection` of an agent to that origin's log, and 
 its handshake, so a fleet costs the origin more. The origin has the first available core to itself.
 It exits with 1 if the clients have not all reconnected within `--timeout-seconds`.
 
-The origin answers TLS handshakes in their order of arrival, without a bound. Once that queue is
-longer than the 10 s after which a client gives up and dials again, no handshake finishes.
+A client gives up after 10 s and dials again. It spends about as much CPU time on a handshake as the
+origin, so the result shows the origin's limit only while `client_cores` leaves cores to spare.
 """
 
 import argparse

@@ -1,6 +1,6 @@
 # Redials for each adapter keep a restarted origin from recovering
 
-**Found by** `benchmarks/limits/model_count.py`. **Open.**
+**Found by** `benchmarks/limits/model_count.py`.
 
 **Symptom.** Gateways had each served one request for each adapter, and the cluster was idle. One origin was killed and started again, with TLS. The other two kept serving.
 
@@ -15,6 +15,7 @@
 and learns only after the TLS handshake that the origin has not opened the model. The origin accepts them all, and its own dials to its peers time out after 10 s behind them.
 Hosts dial in the same way for each model: with 61 models on saturated cores, a restart took over two minutes.
 
-**Possible fix.** One connection for all models of a process, a longer backoff after `NotReadyError`, or a bound on the handshakes in progress.
+**Fix.** The origin [paces its TLS handshakes](origin-handshake-collapse.md), so its own dials and its recovery run between them.
+With 100 x 24, it was healthy after 46 s, against 15 s without gateways, in one run. Gateways still redial each second: a longer delay would also keep hosts from a restarted origin while the next one restarts.
 
-**Test.** None: it needs load.
+**Test.** `test_burst_of_handshakes_is_spread_over_iterations_of_the_loop`.
