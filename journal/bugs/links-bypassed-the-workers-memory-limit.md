@@ -4,5 +4,5 @@
 - **Symptom.** Two groups with `n=1024` and 24,000 prompt tokens took a worker with a limit of 512 MiB to 2 GiB.
 - **Cause.** Only HTTP handlers opened an account, and each choice arrives on the link with its own prompt. On either route, nothing counted the token IDs that an engine keeps for each choice.
 - **Fix.** Each attempt has an account in the worker's one budget, with its request, the engine's copies and its unsent output. New requests get `overloaded` from 75%, and pinned ones from 90%, which then wait at the gateway. At 100%, the attempt with the largest unsent output ends, and the gateway resumes it. The script's worker now peaks at 620 MiB, its idle size included, and finishes both groups. Sharing one prompt among the choices was not chosen: a real engine copies it anyway.
-- **Cost.** Choices that do not fit run in turns, and the gateway sends the prompt with each try. A group that goes straight to a worker with a real engine gets 413 if its copies alone need 75% of the limit.
+- **Cost.** Buffering a token for the link takes 0.98 instead of 0.22 microseconds. Choices that do not fit run in turns, and the gateway sends the prompt with each try. A group that goes straight to a worker with a real engine gets 413 if its copies alone need 75% of the limit.
 - **Test.** `tests/worker/test_link_memory.py`.
