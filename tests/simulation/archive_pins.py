@@ -128,7 +128,7 @@ def refuse_direct_evaluation_without_origins(world: World) -> None:
 
 
 def drop_version_after_direct_evaluation(world: World) -> None:
-    """The request is too short for a report. Its version stays for the grace period only."""
+    """The agent releases its pin, so the version stays for the grace period only."""
     fill_archive(world)
     kernel.sleep(2.0)  # The host still holds the version.
     world.wait_for_outcome([world.start_request(world.cluster.workers[0], 0.0, weight_version=1)])

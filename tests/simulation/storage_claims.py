@@ -87,6 +87,25 @@ def publish_on_original_of_copy(world: World, storage: StorageInjector) -> None:
     world.advance_fleet()
 
 
+@add_schedule("storage_original_keeps_hosts")
+def request_on_host_of_original(world: World, storage: StorageInjector) -> None:
+    """An open bug: the original has lost the store, and renews its hosts' leases beside a copy."""
+    cluster, originals = world.cluster, world.cluster.origins
+    wait_for_origins(world)
+    with (
+        world.injector.record_fault("takeover_by_copy", originals),
+        storage.drop_packets(*(origin.machine for origin in originals)),
+    ):
+        for original, copy in zip(originals, cluster.add_next_origins(), strict=True):
+            shutil.copytree(original.data_directory, copy.data_directory, copy_function=_copy_file)
+            copy.start()
+        wait_for_origins(world)
+        storage.initialize_successor()
+        world.training.learner = cluster.start_learner()
+        world.publish_versions(4)
+        world.start_request(cluster.workers[0], 0.0)
+
+
 @add_schedule("storage_copy_at_same_addresses")
 def land_record_after_copy_has_started(world: World, storage: StorageInjector) -> None:
     """The original's record arrives after a copy of its earlier disks has its addresses."""
