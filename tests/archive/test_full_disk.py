@@ -9,6 +9,7 @@ from tests.archive.test_retention import FakeLog, create_retention, store_upload
 from tests.support.packs import open_store
 from weightcast.config import MIB
 from weightcast.errors import InsufficientSpaceError
+from weightcast.log.storage import LOG_FILE_NAME
 
 DISK_BYTES = 32 * MIB
 
@@ -17,10 +18,11 @@ DISK_BYTES = 32 * MIB
 def disk(tmp_path, monkeypatch):
     def get_disk_usage(path):
         pack_bytes = sum(file.stat().st_size for file in tmp_path.glob("*/*.pack"))
-        used_bytes = DISK_BYTES if disk.is_full else pack_bytes + disk.log_bytes
+        other_bytes = disk.log_bytes + disk.other_bytes
+        used_bytes = DISK_BYTES if disk.is_full else pack_bytes + other_bytes
         return DISK_BYTES, used_bytes, DISK_BYTES - used_bytes
 
-    disk = SimpleNamespace(is_full=False, log_bytes=0)
+    disk = SimpleNamespace(is_full=False, log_bytes=0, other_bytes=0)
     monkeypatch.setattr(shutil, "disk_usage", get_disk_usage)
     return disk
 
@@ -80,6 +82,38 @@ async def test_disk_that_fills_during_a_publish_drops_no_version(
     assert set(store.packs) == set(log.update_ids)
 
 
+@pytest.mark.parametrize("limit_bytes", [None, 28 * MIB, 2 * DISK_BYTES])
+@pytest.mark.parametrize("free_bytes", [0, 5 * MIB])
+@pytest.mark.parametrize("method_name", ["free_space", "drop_old_versions"])
+async def test_need_beyond_the_reservation_drops_no_version_of_a_full_disk(
+    tmp_path, disk, limit_bytes, free_bytes, method_name
+):
+    """A larger model needs that space for its first upload, or reserves it when it wakes."""
+    log, store = FakeLog(), open_store(tmp_path, limit_bytes)
+    retention = create_retention(log, store)
+    await publish_versions(log, store, retention, 8)
+
+    disk.other_bytes = DISK_BYTES - store.used_bytes - free_bytes
+    await retention.run_periodic_work()
+    await getattr(retention, method_name)(6 * MIB)
+
+    assert set(store.packs) == set(log.update_ids)
+
+
+@pytest.mark.parametrize("limit_bytes", [28 * MIB, 2 * DISK_BYTES])
+async def test_other_files_lower_no_configured_limit(tmp_path, disk, limit_bytes):
+    log, store = FakeLog(), open_store(tmp_path, limit_bytes)
+    await publish_versions(log, store, create_retention(log, store), 8)
+    disk.other_bytes = DISK_BYTES // 2
+    retention = create_retention(log, store := open_store(tmp_path, limit_bytes))  # A restart.
+    await retention.run_periodic_work()
+
+    with pytest.raises(InsufficientSpaceError, match="file system is full"):
+        await publish_versions(log, store, retention, 20)
+
+    assert set(store.packs) == set(log.update_ids)
+
+
 async def test_lower_limit_frees_a_full_disk(tmp_path, disk):
     log, store = FakeLog(), open_store(tmp_path)
     await publish_versions(log, store, create_retention(log, store), 10)
@@ -102,3 +136,15 @@ async def test_growth_of_the_log_stops_no_upload_if_the_limit_is_the_whole_disk(
     await publish_versions(log, store, retention, 5)
 
     assert len(store.packs) == pack_count
+
+
+async def test_log_that_outgrows_the_reserve_displaces_old_versions(tmp_path, disk):
+    log, store = FakeLog(), open_store(tmp_path, DISK_BYTES)
+    retention = create_retention(log, store)
+    await publish_versions(log, store, retention, 32)
+
+    for disk.log_bytes in range(0, 8 * MIB + 1, MIB // 2):
+        (store.directory.parent / LOG_FILE_NAME).write_bytes(bytes(disk.log_bytes))
+        await publish_versions(log, store, retention, 1)
+
+    assert DISK_BYTES - 13 * MIB < store.used_bytes < DISK_BYTES - 10 * MIB

@@ -24,6 +24,7 @@ from tests.support.restore import (
     restore_cluster,
 )
 from tests.support.upgrade_fixture import post_json
+from weightcast.archive.retention_marks import RetentionMarks, read_marks, write_marks
 from weightcast.archive.sync import sync_origin
 from weightcast.log.client import LogClient
 from weightcast.log.storage import LOG_FILE_NAME
@@ -304,6 +305,19 @@ def test_full_archive_takes_new_versions_after_a_restore(start_cluster, tmp_path
     wait_for_health(cluster)
     assert_fails(cluster, "version 12", "fetch", "12", tmp_path / "dropped")
     assert not any("Traceback" in process.read_log() for process in cluster.processes)
+
+
+def test_restored_archive_keeps_its_reserved_space(start_cluster, tmp_path):
+    """Beside the old directory, the default limit would leave none, and cost a version."""
+    cluster = start_cluster(origin_count=1, agent_count=0, gateway_count=0)
+    publish_value(1)
+    backup = back_up_origin(cluster, 0, tmp_path / "backup")
+    cluster_id = weightcast.read_settings()["cluster_id"]
+    write_marks(backup / "archive", RetentionMarks(cluster_id, peak_bytes=123_456_789))
+
+    asyncio.run(restore_backup(backup, tmp_path / "restored", next_version=2))
+
+    assert read_marks(tmp_path / "restored" / "archive").peak_bytes == 123_456_789
 
 
 def test_restore_refuses_bad_input_and_changes_nothing(start_cluster, tmp_path):

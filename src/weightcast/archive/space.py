@@ -27,13 +27,15 @@ class ArchiveSpace:
         self.configured_limit_bytes = configured_limit_bytes
         self.limit_bytes = configured_limit_bytes or 0
         self.used_bytes = 0  # Includes partial packs.
-        self.peak_bytes = 0  # The most that they have held or reserved within the limit.
+        self.peak_bytes = 0  # The most that they have held or been entitled to within the limit.
         self.capacity_bytes = 0
         self.removed_pack_count = 0
         self.sharing_origin_count = 1  # The cluster's origins on this file system.
         self.unlimited_writers: tuple[PackWriter, ...] = ()  # Their bytes count once they close.
         self.lock = threading.Lock()  # For changes of `used_bytes`, here and in a store.
         self._stores: dict[Path, _Store] = {}
+        self._log_sizes: dict[Path, int] = {}  # The largest so far, by the store's directory.
+        self._free_bytes = 0  # Of the file system, as last measured.
         self._max_peak_bytes = 0  # The most that this file system allows.
 
     @property
@@ -53,7 +55,7 @@ class ArchiveSpace:
         self.peak_bytes = max(self.peak_bytes, self.used_bytes)
 
     def restore_peak(self, peak_bytes: int) -> None:
-        """Adopt the `peak_bytes` of an earlier process, which may have had a larger disk."""
+        """Raise `peak_bytes` as far as this disk allows: an earlier process's may be larger."""
         self.peak_bytes = max(self.peak_bytes, min(peak_bytes, self._max_peak_bytes))
 
     def record_reservation(self, byte_count: int) -> None:
@@ -67,11 +69,19 @@ class ArchiveSpace:
         reserved_bytes = min(self.counted_bytes + byte_count, self.limit_bytes, self.capacity_bytes)
         self.peak_bytes = max(self.peak_bytes, reserved_bytes)
 
+    def record_log_size(self, store: _Store, byte_count: int) -> None:
+        """The growth of an origin's databases lowers what the archives are entitled to."""
+        previous_bytes = self._log_sizes.setdefault(store.directory, byte_count)
+        if byte_count > previous_bytes and self.configured_limit_bytes is not None:
+            self._log_sizes[store.directory] = byte_count
+            self.peak_bytes = max(0, self.peak_bytes - (byte_count - previous_bytes))
+
     def update_capacity(self, total_bytes: int, _used_bytes: int, free_bytes: int) -> None:
         reserve_bytes = min(MAX_FREE_SPACE_RESERVE_BYTES, total_bytes // 16)
-        self._max_peak_bytes = total_bytes - reserve_bytes
-        self.peak_bytes = max(self.peak_bytes, min(self.used_bytes, self.limit_bytes))
-        # No version is dropped for the logs' growth, so it takes the reserve before `peak_bytes`.
+        self._free_bytes, self._max_peak_bytes = free_bytes, total_bytes - reserve_bytes
+        if self.configured_limit_bytes is None:
+            self.peak_bytes = max(self.peak_bytes, min(self.used_bytes, self.limit_bytes))
+        # Other files' growth takes most of the reserve before it takes from `peak_bytes`.
         usable_bytes = self.used_bytes + free_bytes
         retained_bytes = min(self.peak_bytes, usable_bytes - reserve_bytes // 4)
         self.capacity_bytes = max(usable_bytes - reserve_bytes, retained_bytes)
@@ -80,6 +90,17 @@ class ArchiveSpace:
             # The archive grows only while it is smaller than the free space, so origins that share
             # a file system cannot fill it. What other programs write later does not shrink it.
             self.limit_bytes = max(self.peak_bytes, usable_bytes // 2)
+        else:
+            self.restore_peak(min(self.limit_bytes, self.capacity_bytes))
+
+    def is_disk_exhausted(self, required_bytes: int) -> bool:
+        """Return whether `required_bytes` exceed the default limit only because of other programs.
+
+        An archive within that limit leaves as much of its disk free as it could ever drop.
+        """
+        has_default_limit = self.configured_limit_bytes is None
+        is_alone = self.sharing_origin_count == 1
+        return has_default_limit and is_alone and self._free_bytes < required_bytes
 
     async def free_other_stores(
         self, store: _Store, required_bytes: int, min_store_bytes: int = 0

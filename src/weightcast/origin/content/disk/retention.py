@@ -216,6 +216,8 @@ class ArchiveRetention:
         self._fitting_limit_bytes = self._store.nominal_limit_bytes
 
     async def _drop_oldest_packs(self, candidates: Iterable[str], required_bytes: int) -> None:
+        if self._store.space.is_disk_exhausted(required_bytes):
+            return
         excess_bytes = required_bytes - self._store.nominal_available_bytes
         dropped = self._select_packs(list(candidates), excess_bytes)
         if last_version := max((self.get_version(item) or 0 for item in dropped), default=0):
