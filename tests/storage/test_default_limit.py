@@ -19,6 +19,10 @@ def create_retention() -> ObjectRetention:
     return ObjectRetention(Mock(), Mock(), PinHorizon(), None, "token", AsyncMock(), AsyncMock())
 
 
+def create_disk_usage(free_bytes: int, total_bytes: int = 2000) -> tuple[int, int, int]:
+    return total_bytes, total_bytes - free_bytes, free_bytes
+
+
 async def test_files_of_other_programs_do_not_shrink_the_archive(start_cluster, tmp_path):
     url = (tmp_path / "storage").as_uri()
     cluster = start_cluster(origin_count=1, agent_count=0, gateway_count=0, archive_url=url)
@@ -28,7 +32,7 @@ async def test_files_of_other_programs_do_not_shrink_the_archive(start_cluster, 
     archive.kill_cluster()
     entries = ArchivedLog(archive.bucket).read_entries(range(1, VERSION_COUNT + 1))
     log = Mock(head=entries[-1], find_version={e.update_id: e.version for e in entries}.get)
-    archive.bucket.measure_free_bytes = lambda: 0
+    archive.bucket.measure_disk = lambda: (2**40, 2**40, 0)
     (horizon := PinHorizon()).raise_to(VERSION_COUNT - 3)
     retention = ObjectRetention(
         log,
@@ -51,7 +55,7 @@ async def test_files_of_other_programs_do_not_shrink_the_archive(start_cluster, 
 def test_full_directory_keeps_the_space_for_the_next_upload_within_the_limit():
     retention = create_retention()
     for free_bytes in (1000, 0):
-        retention._update_default_limit(version_size=10, used_bytes=100, free_bytes=free_bytes)
+        retention._update_default_limit(10, 100, create_disk_usage(free_bytes))
     assert retention._limit_bytes == 110
 
 
@@ -63,15 +67,21 @@ def test_full_directory_keeps_the_space_for_the_next_upload_within_the_limit():
 def test_shared_directory_that_fills_at_a_start_or_a_publish_drops_no_version(measurements):
     retention = create_retention()
     for used_bytes, free_bytes in measurements:
-        retention._update_default_limit(10, used_bytes, free_bytes)
+        retention._update_default_limit(10, used_bytes, create_disk_usage(free_bytes))
     assert retention._limit_bytes == 100 + 10
 
 
 def test_archive_alone_takes_half_of_its_directorys_space():
     retention = create_retention()
     for used_bytes in range(0, 1000, 10):  # Protected versions may exceed the limit.
-        retention._update_default_limit(10, used_bytes, 1000 - used_bytes)
+        retention._update_default_limit(10, used_bytes, create_disk_usage(1000 - used_bytes))
         assert retention._limit_bytes == 500
+
+
+def test_protected_versions_that_fill_a_directory_raise_no_limit_at_a_start():
+    retention = create_retention()
+    retention._update_default_limit(10, 995, create_disk_usage(5, total_bytes=1000))
+    assert retention._limit_bytes == 500
 
 
 @pytest.mark.parametrize(

@@ -237,10 +237,10 @@ class Bucket:
     def is_missing_directory(self) -> bool:
         return self._directory is not None and not os.path.isdir(self._directory / ROOT_PREFIX)
 
-    def measure_free_bytes(self) -> int | None:
-        """Return None for a bucket."""
+    def measure_disk(self) -> tuple[int, int, int] | None:
+        """Return the total, used and free bytes of a directory's file system; None for a bucket."""
         with self._convert_errors("measure"):
-            return None if self._directory is None else shutil.disk_usage(self._directory).free
+            return None if self._directory is None else shutil.disk_usage(self._directory)
 
     def write_object(self, name: str, parts: Sequence[bytes | memoryview]) -> None:
         """One request: a failed multipart upload would leave parts that no listing shows."""

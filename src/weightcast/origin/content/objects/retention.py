@@ -263,15 +263,16 @@ class ObjectRetention:
         return name.order < max(head_order, self.latest_order) and self._is_unused(name)
 
     def _update_default_limit(
-        self, version_size: int, used_bytes: int, free_bytes: int | None
+        self, version_size: int, used_bytes: int, disk_usage: tuple[int, int, int] | None
     ) -> None:
         """What other programs write to a directory's file system only stops the growth."""
         limit_bytes = max(MIN_DEFAULT_LIMIT_BYTES, DEFAULT_LIMIT_COPY_COUNT * version_size)
-        if free_bytes is not None:
+        if disk_usage is not None:
+            total_bytes, _, free_bytes = disk_usage
             peak_bytes = used_bytes + version_size  # Even if other programs have taken the space.
             if self._peak_bytes is not None:  # Protected versions must not raise the limit.
                 peak_bytes = max(self._peak_bytes, min(peak_bytes, self._limit_bytes))
-            self._peak_bytes = peak_bytes
+            self._peak_bytes = peak_bytes = min(peak_bytes, total_bytes // 2)
             limit_bytes = min(limit_bytes, max(peak_bytes, (used_bytes + free_bytes) // 2, 1))
         self._limit_bytes = limit_bytes
 
@@ -281,10 +282,10 @@ class ObjectRetention:
 
     async def _read_limit(self) -> float:
         """Return the limit for this plan, which is infinite if no old version may go."""
-        free_bytes = await self._catalog.call_storage(self._catalog.bucket.measure_free_bytes)
+        disk_usage = await self._catalog.call_storage(self._catalog.bucket.measure_disk)
         used_bytes, version_size = self._count_used_bytes(), self._get_version_size()
         if self._has_default_limit:
-            self._update_default_limit(version_size, used_bytes, free_bytes)
+            self._update_default_limit(version_size, used_bytes, disk_usage)
         if (
             used_bytes + version_size <= self._limit_bytes
             or not self._horizon.has_all_pins.is_set()
