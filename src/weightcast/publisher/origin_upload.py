@@ -56,7 +56,7 @@ class OriginUpload:
         self._has_digest = asyncio.Event()
         self._is_decided = asyncio.Event()
         self._stored_count = 0
-        self._refusal_count = 0
+        self._refusing_addresses: set[str] = set()
         self._causes = {origin.address: "the transfer has not finished" for origin in origins}
         self._tasks: list[asyncio.Task[None]] = []
 
@@ -131,11 +131,13 @@ class OriginUpload:
                     self._causes[origin.address] = str(error)
                 is_transient = isinstance(error, _TRANSIENT_ERRORS)
                 if not is_transient or isinstance(error, AuthenticationError):
-                    self._record_refusal(error)
-                    return
+                    self._record_refusal(origin, error)
+                    if not await self._wait_until_retry_is_needed():
+                        return
                 await asyncio.sleep(RETRY_DELAY_SECONDS)
             else:
                 del self._causes[origin.address]
+                self._refusing_addresses.discard(origin.address)
                 self._stored_count += 1
                 if self._stored_count == self._origins.config.majority_count:
                     self._is_decided.set()
@@ -152,9 +154,22 @@ class OriginUpload:
         finish_message = FinishUpload(self._manifest.update_id, self._digests)
         await origin.call(finish_message, Empty, timeout_seconds=request.remaining_seconds)
 
-    def _record_refusal(self, error: WeightcastError) -> None:
-        self._refusal_count += 1
+    async def _wait_until_retry_is_needed(self) -> bool:
+        """Wait until no majority is possible without a refusing origin. False once decided."""
+        while not await wait_for_event(self._is_decided, CHECK_INTERVAL_SECONDS):
+            unusable_addresses = self._refusing_addresses.union(
+                origin.address
+                for origin in self._origins
+                if origin.connection is None and origin.address in self._causes
+            )
+            if len(self._origins) - len(unusable_addresses) < self._origins.config.majority_count:
+                return True
+        return False
+
+    def _record_refusal(self, origin: PersistentConnection, error: WeightcastError) -> None:
+        self._refusing_addresses.add(origin.address)
+        remaining_count = len(self._origins) - len(self._refusing_addresses)
         if isinstance(error, PublisherFencedError):
             self._fail(error)
-        elif len(self._origins) - self._refusal_count < self._origins.config.majority_count:
+        elif remaining_count < self._origins.config.majority_count:
             self._fail(type(error)(f"nothing was published: {self._describe_origins()}"))
