@@ -230,3 +230,10 @@ def test_the_options_of_init_override_what_each_model_inherits(start_cluster, tm
     run_new_cluster(cluster, f"--archive-url={url}", "--keep-every=10")
     settings = weightcast.read_settings(model="policy")
     assert (settings["keep_every"], settings["max_pin_seconds"]) == (10, 900)
+
+    repetition = ("init", f"--archive-url={url}", "--keep-every=10")
+    assert cluster.run_command(*repetition).returncode == 0
+    weightcast.update_settings(keep_every=100, model="policy")  # As after an interrupted `init`.
+    result = cluster.run_command(*repetition)
+    assert result.returncode and "config set keep_every 10 --model policy" in result.stderr
+    assert weightcast.read_settings(model="policy")["keep_every"] == 100

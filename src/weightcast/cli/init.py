@@ -4,7 +4,7 @@ import math
 import secrets
 import sys
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from functools import partial
 from typing import TYPE_CHECKING, Annotated
 
@@ -23,6 +23,7 @@ from weightcast.errors import ConfigurationError
 
 if TYPE_CHECKING:
     from weightcast.log.entry import ClusterSettings
+    from weightcast.log.registry import Registry
 
 DEFAULT_LEASE_SECONDS = 60.0
 DEFAULT_MAX_PIN_SECONDS = 900.0
@@ -144,8 +145,10 @@ def run_init(
         )
     )
     is_new = settings.cluster_id == proposed.cluster_id
-    if archive_url and is_new and (max_pin_seconds or keep_every is not None):
-        uvloop.run(_override_settings(config, max_pin_seconds, keep_every, timeout_seconds))
+    if archive_url and (max_pin_seconds or keep_every is not None):
+        uvloop.run(
+            _override_settings(config, max_pin_seconds, keep_every, timeout_seconds, is_new=is_new)
+        )
     pin_seconds = uvloop.run(_read_pin_seconds(config, settings, timeout_seconds))
     outcome = "Initialized" if is_new else "Already initialized"
     print(
@@ -209,8 +212,13 @@ async def _override_settings(
     max_pin_seconds: float | None,
     keep_every: int | None,
     timeout_seconds: float,
+    *,
+    is_new: bool,
 ) -> None:
-    """The options of a new cluster replace what each model has inherited from the archive."""
+    """The options of a new cluster replace what each model has inherited from the archive.
+
+    Otherwise a different value raises ConfigurationError: `config set` may have chosen it.
+    """
     from weightcast.catalog.client import read_catalog
     from weightcast.log.client import LogClient
     from weightcast.publisher.settings import commit_settings
@@ -222,8 +230,21 @@ async def _override_settings(
     for model_config in (config.select_model(model.name) for model in catalog.models):
         async with OriginConnections(model_config, Role.PUBLISH) as origins:
             registry = await LogClient(origins).read_registry(timeout_seconds=timeout_seconds)
-        if registry.max_pin_seconds is not None or registry.keep_every is not None:
+        if not is_new:
+            _check_live_settings(registry, model_config.model, (max_pin_seconds, keep_every))
+        elif registry.max_pin_seconds is not None or registry.keep_every is not None:
             await commit_settings(model_config, max_pin_seconds, keep_every, timeout_seconds)
+
+
+def _check_live_settings(registry: "Registry", model: str, values: Iterable[float | None]) -> None:
+    """`values` has the option for each of _LIVE_NAMES."""
+    for name, value in zip(_LIVE_NAMES, values, strict=True):
+        if value is not None and (current := getattr(registry, name)) not in (None, value):
+            raise ConfigurationError(
+                f"the cluster is already initialized, and its model {model} has {name}="
+                f"{current:g}, from the archive or from `config set`: run `weightcast config set "
+                f"{name} {value:g} --model {model}`, or omit the option"
+            )
 
 
 async def _initialize(
