@@ -10,6 +10,7 @@ import pytest
 import weightcast
 from tests.support.cluster import wait_until_async
 from tests.support.lora import rename_version
+from weightcast.archive.objects.bucket import ROOT_PREFIX
 from weightcast.audit.auditor import audit_file
 from weightcast.config import load_config
 
@@ -96,6 +97,11 @@ async def test_each_record_is_checked_against_its_own_model_and_base(recorded, t
     await wait_until_async(
         lambda: check_audit(load_config(origins=()), archive_url=cluster.spec.archive_url)
     )
+
+    (tmp_path / "mistyped" / ROOT_PREFIX).mkdir(parents=True)  # It opens like an unused prefix.
+    url = (tmp_path / "mistyped").as_uri()
+    with pytest.raises(weightcast.ConfigurationError, match="there is no archive at"):
+        await audit_records(tmp_path, [math], load_config(origins=()), archive_url=url)
 
     assert cluster.run_command("revoke", "1", "--model=policy").returncode == 0
     report = await audit_records(tmp_path, records.values())

@@ -12,7 +12,7 @@ from weightcast.archive.objects.reader import ObjectLogReader, ObjectReader
 from weightcast.archive.objects.restore import read_min_next_version
 from weightcast.archive.reader import ArchiveReader
 from weightcast.config import DEFAULT_MODEL, ClusterConfig, get_model_url
-from weightcast.errors import VersionUnavailableError
+from weightcast.errors import ModelNotFoundError, VersionUnavailableError
 from weightcast.log.client import DEFAULT_TIMEOUT_SECONDS, LogClient
 from weightcast.log.entry import LogEntry
 from weightcast.log.registry import LATEST_VERSION_NAME, check_version_name
@@ -28,7 +28,11 @@ async def open_archive(
     if archive_url is not None:
         if config.model != DEFAULT_MODEL:
             root_bucket = add_read_timeout(Bucket(archive_url))
-            await asyncio.to_thread(require_archived_model, root_bucket, config.model)
+            try:
+                await asyncio.to_thread(require_archived_model, root_bucket, config.model)
+            except ModelNotFoundError:
+                await ObjectLogReader(root_bucket).read_head()  # Raises if there is no archive.
+                raise
         bucket = Bucket(get_model_url(archive_url, config.model))
         with contextlib.closing(ObjectReader(add_read_timeout(bucket))) as reader:
             yield ObjectLogReader(bucket), reader
