@@ -29,6 +29,7 @@ from weightcast.log.evicted_entries import RESIDENT_ENTRY_COUNT
 from weightcast.log.initialization import run_initialization
 from weightcast.origin import restore
 from weightcast.system.birth_time import read_birth_time_ns
+from weightcast.system.runtime import get_boot_seconds
 
 LEASE_SECONDS = 0.5
 FAR_VERSION = 10**12
@@ -120,9 +121,10 @@ async def test_host_that_is_cut_off_stops_admitting_at_a_restore(tmp_path, origi
             await prepare_restore(origins, backups[0], 3)
             services = await start_all_origins(origins)
             await assert_refused(services, "run `weightcast init`")
+            latest_expiry_seconds = get_boot_seconds() + 3  # Of a lease granted just now.
             initialization = asyncio.create_task(initialize(origins))
-            assert host.get_refusal_code() is None
             await wait_until_async(lambda: any(service.is_active for service in services))
+            assert get_boot_seconds() >= latest_expiry_seconds
             assert host.get_refusal_code() is not None
             await initialization
 
