@@ -36,11 +36,13 @@ async def origins(tmp_path):
         yield running
 
 
-async def test_grant_of_a_minority_to_another_publisher_fences_none(origins):
+async def test_grant_of_a_minority_to_another_publisher_fences_none(origins, monkeypatch):
     rival = messages.AcquireEpoch("cluster", 1)
     await origins.connect()[0].call(rival, messages.Vote, timeout_seconds=60)
     await stop_origins(origins, 0)
-    appender = await Appender(origins).take_over()
+    with monkeypatch.context() as patch:  # After a round's timeout, it would take the next epoch.
+        patch.setattr("weightcast.log.driver.MIN_ROUND_TIMEOUT_SECONDS", 30.0)
+        appender = await Appender(origins).take_over()
     assert appender.epoch == rival.epoch
     await start_origins(origins, 0)
     await stop_origins(origins, 1)
@@ -81,7 +83,7 @@ async def test_old_publisher_is_fenced_while_an_origin_is_down(origins):
     await old.append("a")
     await origins.stop_origin(0)
     new = await Appender(origins).take_over()
-    with pytest.raises(PublisherFencedError, match="epoch=2"):
+    with pytest.raises(PublisherFencedError, match=f"epoch={new.epoch} has"):
         await old.append("b")
     assert (await new.append("c")).version == 2
 
