@@ -55,7 +55,7 @@ The second failed again in [the tests of many models](limits-models.md). Content
 
 | Target | Result | Met |
 |---|---|---|
-| [Sparse 8.7 GB](sparse-speed.md) within twice the prototype | 2.14 s, from 2.61: 1.4-1.9 times the prototype's nearest cases, on other machines of one type, and about 3 times its best | In part |
+| [Sparse 8.7 GB](sparse-speed.md) within twice the prototype | 1.72 s, from 2.37: 1.1-1.5 times the prototype's nearest cases, on other machines of one type, and over twice its best | In part |
 | Twice the speed of ModelExpress's codec | 0.95-1.5 times | No |
 | The second BLAKE3 off the critical path | 16% cheaper with AVX2, and still on it | No |
 | [From the commit to a token](pacing-signal.md) | 0.01 s, from 0.30, at 4.4 GB | Yes |

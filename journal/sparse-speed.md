@@ -37,6 +37,7 @@ The three origins share those cores in the benchmark, and add 100-110 ms/GB.
 | New | 0.50 (0.41-0.56) | 1.80 (1.70-1.95) | 1.99 (1.94-2.16) | 11.5 |
 
 The new code includes that day's changes to the pacer and to the dense copy. A run with the agent at normal priority exceeded my time limit of 150 s and gave no result.
+With all changes, on a quiet machine of that type, three alternating runs gave medians of 1.63, 1.72 and 1.72 s (updates: 1.60-1.93; blocked: 0.47-0.49), against 2.94, 2.37 and 2.35 s.
 An earlier pair, with only the first changes, was worse: a token after 3.45 s against 2.99, while the machine's BLAKE3 rate fell from 26 to 15 GB/s.
 
 Other updates on the Zen 3, with the agent at normal priority in the new code. Each cell has two runs' medians, as seconds blocked and to a token.
