@@ -68,7 +68,7 @@ class ObjectStore:
         self.observers: list[WriteObserver] = []
         self.late_write_count = 0  # Those that took effect after their request had ended.
         obstore.store.from_url = lambda url, client_options, retry_config: _Client(
-            self, get_path_prefix(url), client_options["timeout"], retry_config
+            self, get_path_prefix(url), client_options["read_timeout"], retry_config
         )
 
     @property

@@ -32,7 +32,7 @@ from weightcast.transport.persistent import OriginConnections
 
 logger = logging.getLogger(__name__)
 
-REQUEST_TIMEOUT_SECONDS = 60.0  # Eight segments at 5 MB/s in total.
+REQUEST_TIMEOUT_SECONDS = 60.0  # The bucket raises it for writes over a slow link.
 RETRY_DELAY_SECONDS = 0.1
 FULL_COPY_DELAY_SECONDS = 3.0  # Until then the hosts need the link for the version's deltas.
 FULL_COPY_RETRY_SECONDS = 30.0  # For each request. A failed copy is repeated for a later version.

@@ -8,7 +8,9 @@ import re
 import secrets
 import shutil
 import time
-from collections.abc import Callable, Iterator, Sequence
+from bisect import bisect_right
+from collections import defaultdict, deque
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from datetime import UTC, datetime, timedelta
 from functools import cache, cached_property, partial
 from pathlib import Path
@@ -38,6 +40,9 @@ URL_FORMS = "s3://BUCKET/PREFIX, gs://BUCKET/PREFIX, az://CONTAINER/PREFIX or fi
 ROOT_PREFIX = "weightcast-archive/"  # Nothing outside it is listed, read, written or removed.
 REGISTRATION_PREFIX = "clusters"  # Every archive has a few small objects here.
 DEFAULT_REQUEST_TIMEOUT_SECONDS = 20.0
+MAX_TIMEOUT_MULTIPLE = 64  # For a transfer that makes progress, and so for a slow write.
+MIN_SLOW_WRITE_BYTES = 256 * 1024  # A smaller write always has the bucket's `timeout_seconds`.
+WRITE_HISTORY_COUNT = 32
 LIBRARY_RETRY_COUNT = 10
 LIBRARY_RETRY_SECONDS = 5.0  # The library retries throttling, server errors and lost connections.
 PAGE_OBJECT_COUNT = 1000
@@ -180,6 +185,8 @@ class Bucket:
     Credentials and endpoints come from the provider's environment variables. A request that may
     succeed later raises StorageUnavailableError, and a refused one ConfigurationError. An object
     that cannot be read while others can raises ChecksumMismatchError.
+
+    `timeout_seconds` limits the wait for a response, and for each further part of its body.
     """
 
     def __init__(self, url: str, timeout_seconds: float = DEFAULT_REQUEST_TIMEOUT_SECONDS) -> None:
@@ -188,6 +195,11 @@ class Bucket:
         self.url = url
         self.timeout_seconds = timeout_seconds
         self._directory = Path(unquote(urlsplit(url).path)) if url.startswith("file:") else None
+        self._slow_write_stores: dict[int, ObjectStore] = {}  # By the multiple of the timeout.
+        # The multiples that the latest writes required, by the bit length of their size.
+        self._write_multiples: defaultdict[int, deque[int]] = defaultdict(
+            partial(deque, maxlen=WRITE_HISTORY_COUNT)
+        )
 
     @property
     def is_directory(self) -> bool:
@@ -205,6 +217,9 @@ class Bucket:
 
     @cached_property
     def _opened_store(self) -> "ObjectStore":
+        return self._open_store(self.timeout_seconds)
+
+    def _open_store(self, timeout_seconds: float) -> "ObjectStore":
         from obstore.store import LocalStore, from_url
 
         with self._convert_errors("open"):
@@ -212,14 +227,15 @@ class Bucket:
                 # The library resolves the path with the GIL held, so a stall must block here first.
                 os.statvfs(self._directory.resolve())
                 return LocalStore(self._directory)
-            timeout = timedelta(seconds=self.timeout_seconds)
+            options = {
+                "allow_http": True,  # Only an endpoint that the user has set can be http://.
+                "read_timeout": timedelta(seconds=timeout_seconds),
+                **_read_client_options(self.url),
+                "timeout": timedelta(seconds=MAX_TIMEOUT_MULTIPLE * self.timeout_seconds),
+            }
             return from_url(
                 self.url,
-                # Only an endpoint that the user has set can be http://.
-                client_options=cast(
-                    "ClientConfig",
-                    {"allow_http": True, **_read_client_options(self.url), "timeout": timeout},
-                ),
+                client_options=cast("ClientConfig", options),
                 retry_config={
                     "backoff": {"max_backoff": timedelta(seconds=1)},
                     "max_retries": LIBRARY_RETRY_COUNT,
@@ -246,7 +262,8 @@ class Bucket:
         """One request: a failed multipart upload would leave parts that no listing shows."""
         with self._convert_errors(f"write {name} to"):
             if self._directory is None:
-                self._store.put(ROOT_PREFIX + name, iter(parts), use_multipart=False)
+                with self._select_write_store(sum(map(len, parts))) as store:
+                    store.put(ROOT_PREFIX + name, iter(parts), use_multipart=False)
             else:
                 self._write_file(self._directory, name, parts, os.replace)
 
@@ -260,7 +277,8 @@ class Bucket:
                 contextlib.suppress(AlreadyExistsError, FileExistsError),
             ):
                 if self._directory is None:
-                    self._store.put(ROOT_PREFIX + name, content, mode="create")
+                    with self._select_write_store(len(content)) as store:
+                        store.put(ROOT_PREFIX + name, content, mode="create")
                 else:
                     self._write_file(self._directory, name, [content], os.link)
                 return content
@@ -271,6 +289,36 @@ class Bucket:
         raise StorageUnavailableError(
             f"another process is writing {name} in the archive {self.url}"
         )
+
+    @contextlib.contextmanager
+    def _select_write_store(self, size: int) -> Iterator["ObjectStore"]:
+        """Yield one whose timeout is twice the duration of any recent write of a similar size.
+
+        The library does not report an upload's progress. So a write that times out counts as slow,
+        and doubles the timeout of its retry, only if the storage then answers another request.
+        """
+        from obstore.exceptions import BaseError
+
+        store = self._store
+        if size < MIN_SLOW_WRITE_BYTES:
+            yield store
+            return
+        multiples = self._write_multiples[size.bit_length()]
+        if (multiple := max(multiples.copy(), default=1)) > 1:
+            store = self._slow_write_stores.get(multiple) or self._slow_write_stores.setdefault(
+                multiple, self._open_store(multiple * self.timeout_seconds)
+            )
+        start_seconds = time.monotonic()
+        try:
+            yield store
+        except BaseError:
+            if time.monotonic() - start_seconds >= multiple * self.timeout_seconds:
+                with contextlib.suppress(WeightcastError):
+                    self.list_objects(REGISTRATION_PREFIX)
+                    multiples.append(min(2 * multiple, MAX_TIMEOUT_MULTIPLE))
+            raise
+        duration_multiple = int(2 * (time.monotonic() - start_seconds) / self.timeout_seconds)
+        multiples.append(min(1 << duration_multiple.bit_length(), MAX_TIMEOUT_MULTIPLE))
 
     def sync_object(self, name: str) -> None:
         """Make an object durable whose writer has not returned yet."""
@@ -363,6 +411,28 @@ class Bucket:
                 return sorted(entry.name for entry in entries if entry.is_dir())
             paths = store.list_with_delimiter(ROOT_PREFIX + prefix)["common_prefixes"]
         return [path.rpartition("/")[2] for path in paths]
+
+    def select_nonempty_prefixes(self, prefix: str, names: Iterable[str]) -> set[str]:
+        """Return those of `names` under `prefix` that have an object.
+
+        Each request reads the page that begins at the first undecided name, so a sequence of
+        empty ones costs one request. Every name counts in a directory, where it can be removed.
+        """
+        if self._directory is not None:
+            return set(names)
+        remaining_names, nonempty_names = sorted(f"{name}/" for name in names), set()
+        name_offset = len(ROOT_PREFIX + prefix) + 1
+        while remaining_names:
+            page = next(self._list_pages(prefix, remaining_names[0].removesuffix("/")), ())
+            listed_names = [item["path"][name_offset:] for item in page]
+            components = {name.partition("/")[0] for name in listed_names}
+            nonempty_names |= components.intersection(name[:-1] for name in remaining_names)
+            if len(page) < PAGE_OBJECT_COUNT:
+                break
+            if not (decided_count := bisect_right(remaining_names, max(listed_names))):
+                nonempty_names.add(remaining_names[0][:-1])  # Foreign objects fill the page.
+            del remaining_names[: decided_count or 1]
+        return nonempty_names
 
     def remove_objects(self, prefix: str, names: Sequence[str]) -> None:
         """Remove those of `names` under `prefix` that exist."""

@@ -23,6 +23,7 @@ INDEX_PREFIX = "indexes"
 SEGMENT_PREFIX = "segments"
 SEGMENT_SIZE = 32 * MIB
 SEGMENT_STRIDE = 1 << 32  # A record's offset is this times its segment's number, plus the offset.
+MAX_UNCHECKED_PACK_COUNT = 2  # An upload and a full copy in progress cost no further request.
 _PACK_NAME = re.compile(
     rf"([0-9]{{20}})-([0-9]{{10}})-([0-9a-f]{{{UPDATE_ID_LENGTH}}})\.(upload|full)"
 )
@@ -92,6 +93,17 @@ def parse_pack_names(texts: Iterable[str]) -> list[PackName]:
     """Skip the names that weightcast does not write. The result is in ascending order."""
     matches = filter(None, map(_PACK_NAME.fullmatch, texts))
     return sorted(PackName(int(m[1]), int(m[2]), m[3], m[4] == "full") for m in matches)
+
+
+def list_unindexed_packs(bucket: Bucket, indexed_names: Iterable[PackName]) -> list[PackName]:
+    """Return the other packs that may have segments, in ascending order.
+
+    A bucket with versioning can list the prefix of every pack that was ever removed.
+    """
+    prefixes = set(bucket.list_prefixes(SEGMENT_PREFIX)).difference(map(str, indexed_names))
+    if len(names := parse_pack_names(prefixes)) <= MAX_UNCHECKED_PACK_COUNT:
+        return names
+    return parse_pack_names(bucket.select_nonempty_prefixes(SEGMENT_PREFIX, map(str, names)))
 
 
 def list_pack_objects(bucket: Bucket, name: PackName) -> PackObjects:

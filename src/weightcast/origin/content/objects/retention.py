@@ -89,8 +89,9 @@ class ObjectRetention:
         indexed_names, tombstones = await catalog.list_indexes()
         self._indexed_names = set(indexed_names)
         await catalog.load_packs(reversed(indexed_names))
-        prefixes = await catalog.call_storage(bucket.list_prefixes, packs.SEGMENT_PREFIX)
-        unfinished_names = sorted(set(packs.parse_pack_names(prefixes)).difference(indexed_names))
+        unfinished_names = await catalog.call_storage(
+            packs.list_unindexed_packs, bucket, indexed_names
+        )
         if await catalog.restore_indexes([*indexed_names, *unfinished_names], is_committed):
             return Removals([], [])  # The listings are outdated.
         limit_bytes = await self._read_limit()
