@@ -98,6 +98,11 @@ def start_cluster(
     if archive_limit_bytes is None and archive_url is None:
         free_bytes = shutil.disk_usage(tempfile.gettempdir()).free
         archive_limit_bytes = max(1, free_bytes // (2 * origin_count))
+
+    def stop_cluster(cluster: LocalCluster) -> None:
+        if archive_url:  # The next cluster waits for the hosts in the last heartbeats.
+            _stop_servers(cluster.workers, cluster.agents, cluster.origins)
+
     spec = ClusterSpec(
         partition_count=partition_count,
         origin_count=origin_count,
@@ -122,12 +127,12 @@ def start_cluster(
         tls=load_config(origins=()).tls,
         ip_address=ip_address,
         log_directory=log_directory,
+        on_failed_start=stop_cluster,
     )
     for signal_number in get_stop_signals():
         signal.signal(signal_number, _exit_once)
     with LocalCluster(spec) as cluster, contextlib.ExitStack() as stack:
-        if archive_url:  # The next cluster waits for the hosts in the last heartbeats.
-            stack.callback(_stop_servers, cluster.workers, cluster.agents, cluster.origins)
+        stack.callback(stop_cluster, cluster)
         variables = cluster.variables | {"WEIGHTCAST_GATEWAY_URL": cluster.gateway_url}
         exports = "".join(
             f"export {name}={shlex.quote(text)}\n" for name, text in variables.items()

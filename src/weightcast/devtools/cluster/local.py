@@ -11,6 +11,7 @@ import sys
 import tempfile
 import time
 from collections.abc import Callable, Iterable, Mapping, Sequence
+from concurrent.futures import Future, wait
 from dataclasses import dataclass, field
 from functools import partial
 from pathlib import Path
@@ -29,11 +30,13 @@ from weightcast.devtools.cluster.process import ServerProcess
 from weightcast.errors import ConfigurationError, OperationTimeoutError
 from weightcast.log.lease_file import get_marker_pattern
 from weightcast.system.reaper import Reaper
+from weightcast.system.threads import start_daemon_thread
 from weightcast.transport.plaintext import check_server_host
 
 WEIGHTCAST_COMMAND = (sys.executable, "-m", "weightcast")
 SHARED_MEMORY_DIRECTORY = Path("/dev/shm")
 POLL_INTERVAL_SECONDS = 0.05
+INTERRUPTED_INIT_TIMEOUT_SECONDS = 20.0
 STORAGE_VARIABLE_PREFIXES = ("AWS_", "AZURE_", "GOOGLE_")
 # A process receives only the secrets of its role, as it would in production. These are prefixes.
 WITHHELD_SECRETS = {
@@ -71,6 +74,8 @@ class ClusterSpec:
     memory_directory: Path | None = None  # Parent of the agents' data. Default: /dev/shm.
     log_directory: Path | None = None  # If set, the logs are written there and kept.
     start_timeout_seconds: float = 120.0
+    # It runs if the start fails or is interrupted, before the remaining processes are killed.
+    on_failed_start: Callable[["LocalCluster"], object] | None = None
 
 
 class LocalCluster:
@@ -95,7 +100,9 @@ class LocalCluster:
         try:
             self._start()
         except BaseException:
-            self.close()
+            with contextlib.closing(self):
+                if self.spec.on_failed_start is not None:
+                    self.spec.on_failed_start(self)
             raise
         return self
 
@@ -235,16 +242,31 @@ class LocalCluster:
             )
         self.wait_until_listening(self.origins)
         if spec.should_initialize:
-            url_arguments = [f"--archive-url={spec.archive_url}"] if spec.archive_url else []
-            result = self.run_command(
-                "init",
-                *url_arguments,
-                *spec.init_arguments,
-                timeout_seconds=spec.start_timeout_seconds,
-            )
-            if result.returncode:
-                raise ConfigurationError(f"`weightcast init` failed: {result.stderr.strip()}")
+            self._initialize_log()
         self.wait_until_listening(self.processes)
+
+    def _initialize_log(self) -> None:
+        """An interruption waits for `init`, because only an active origin can record its stop."""
+        spec = self.spec
+        url_arguments = [f"--archive-url={spec.archive_url}"] if spec.archive_url else []
+        future: Future[subprocess.CompletedProcess[str]] = Future()
+
+        def run_init() -> None:
+            arguments = ["init", *url_arguments, *spec.init_arguments]
+            try:
+                future.set_result(
+                    self.run_command(*arguments, timeout_seconds=spec.start_timeout_seconds)
+                )
+            except Exception as error:
+                future.set_exception(error)
+
+        try:
+            start_daemon_thread(run_init, "weightcast-init")
+            result = future.result()
+        finally:
+            wait([future], INTERRUPTED_INIT_TIMEOUT_SECONDS)
+        if result.returncode:
+            raise ConfigurationError(f"`weightcast init` failed: {result.stderr.strip()}")
 
     def _select_host_cores(self, agent_index: int) -> list[int]:
         cores = self.spec.host_cores
