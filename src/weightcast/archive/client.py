@@ -66,17 +66,20 @@ class ArchiveClient:
         timeout_seconds: float,
         excluded_addresses: Collection[str] = (),
         holder_addresses: Collection[str] = (),
+        running_calls: dict[asyncio.Task[ReplyT], PersistentConnection] | None = None,
     ) -> tuple[ReplyT, str]:
         """Return the first reply and its origin. The next origin is asked if one fails or is slow.
 
         Raises VersionUnavailableError only if a majority of the origins lack the upload. It asks
         neither `excluded_addresses`, which count as lacking it, nor `holder_addresses`.
         If a majority has a corrupt copy or none, the error's `__cause__` is ChecksumMismatchError.
+        It continues `running_calls` of `message`, and leaves the unfinished ones there to cancel.
         """
+        calls = {} if running_calls is None else running_calls
         skipped_addresses = {*excluded_addresses, *holder_addresses}
+        skipped_addresses.update(origin.address for origin in calls.values())
         origins = [item for item in self._origins if item.address not in skipped_addresses]
         waiting = sorted(origins, key=lambda origin: origin.connection is None)
-        calls: dict[asyncio.Task[ReplyT], PersistentConnection] = {}
         errors: dict[str, WeightcastError] = {}
         unavailable_count, damaged_count = len(excluded_addresses), 0
         try:
@@ -107,7 +110,8 @@ class ArchiveClient:
                         self._origins.insert(0, origin)
                         return reply, origin.address
         finally:
-            await cancel_tasks(calls)
+            if running_calls is None:
+                await cancel_tasks(calls)
         takeovers = [error for error in errors.values() if isinstance(error, ArchiveTakenOverError)]
         if len(takeovers) >= self._config.majority_count:
             raise takeovers[0]

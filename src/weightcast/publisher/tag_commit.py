@@ -25,8 +25,9 @@ from weightcast.log.registry import (
 )
 from weightcast.publisher.object_storage import RETRY_DELAY_SECONDS
 from weightcast.publisher.request import PublishRequest
+from weightcast.system.tasks import cancel_tasks
 from weightcast.transport.connection import Empty
-from weightcast.transport.persistent import OriginConnections
+from weightcast.transport.persistent import OriginConnections, PersistentConnection
 from weightcast.transport.router import Role
 
 MIN_CALL_SECONDS = 1.0  # A last attempt without time for a reply would hide the cause.
@@ -129,12 +130,13 @@ async def hold_upload(
     archive = ArchiveClient(origins)
     message = HoldUpload(target.update_id, next_version)
     while True:
+        calls: dict[asyncio.Task[Empty], PersistentConnection] = {}
         try:
             addresses: list[str] = []
             while len(addresses) < origins.config.majority_count:
                 timeout_seconds = max(request.read_timeout_seconds, MIN_CALL_SECONDS)
                 _, address = await archive.call_any(
-                    message, Empty, timeout_seconds, holder_addresses=addresses
+                    message, Empty, timeout_seconds, holder_addresses=addresses, running_calls=calls
                 )
                 addresses.append(address)
             return
@@ -148,4 +150,6 @@ async def hold_upload(
         except ConnectionFailedError as error:
             if request.remaining_seconds <= RETRY_DELAY_SECONDS:
                 raise request.create_timeout_error(str(error)) from error
+        finally:
+            await cancel_tasks(calls)
         await asyncio.sleep(RETRY_DELAY_SECONDS)

@@ -122,7 +122,7 @@ class ObjectArchive:
         log.add_change_callback(self._scanner.request_scan)  # An idle model has no periodic scan.
         log.leases.check_ownership = self._check_ownership
         log.archive.archive_epoch = self._archiver.archive_epoch
-        log.archive.archive_registry = self._archiver.archive_registry
+        log.archive.archive_registry = self._archiver.confirm_registry
         log.archive.confirm_ownership = self._archiver.import_log
         log.archive.raise_if_superseded = ownership.raise_if_superseded
         log.archive.raise_if_check_outdated = self._archiver.claim_check.raise_if_outdated

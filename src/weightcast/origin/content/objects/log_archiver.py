@@ -47,6 +47,10 @@ class LogArchiver:
         self._verified_number = 0
         self._snapshot_version = 0  # The storage has snapshots up to at least this version.
         self._lock = asyncio.Lock()
+        self._pass_count = 0  # Of the passes over the log's tail that have begun.
+        self._completed_pass_number = 0
+        self._registry_lock = asyncio.Lock()
+        self._archived_ballot = Ballot()  # Every later generation finds it, or a higher one.
 
     @property
     def archived_version(self) -> int:
@@ -151,12 +155,20 @@ class LogArchiver:
         await self._storage.call(write_epoch, self._bucket, self._cluster_id, epoch)
         await self.import_log()
 
+    async def confirm_registry(self) -> None:
+        """Like `archive_registry`, but a repeated request shares the work of the earlier one."""
+        ballot = self._log.registry.chosen.ballot
+        async with self._registry_lock:
+            if self._archived_ballot < ballot:
+                await self.archive_registry()
+
     async def archive_registry(self) -> None:
         """Return once every later generation will find the chosen registry when it starts."""
         if (proposal := self._log.registry.chosen).ballot != Ballot():
             await self.import_log()
             await self._storage.call(store_registry, self._bucket, proposal)
             await self.import_log()
+            self._archived_ballot = max(self._archived_ballot, proposal.ballot)
 
     async def verify_records(self) -> None:
         """Rewrite missing and corrupt records: the claim, the last one and a few others."""
@@ -208,18 +220,24 @@ class LogArchiver:
         return range(chosen[0], chosen[-1] + 1) if len(chosen) == count else range(0)
 
     async def _follow_records(self, last_version: int, *, may_append: bool) -> None:
+        earlier_pass_count = self._pass_count
         async with self._lock:
             self.raise_if_superseded()
             if self._last is None:
                 self._log.archive.raise_if_recovery_is_superseded()
                 raise NotReadyError(self._log.inactive_reason)
+            if not may_append and self._completed_pass_number > earlier_pass_count:
+                return  # A whole pass has run since this call began.
+            self._pass_count += 1
             while True:
                 await self._import_entries(self._last.head_version)
                 self._log.archive.set_archived_version(self._last.head_version)
                 if 0 < last_version <= self._last.head_version:
                     return
                 if (record := await self._find_next_record(self._last, may_append)) is None:
-                    return await self._check_archive_identity(self._last)
+                    await self._check_archive_identity(self._last)
+                    self._completed_pass_number = self._pass_count
+                    return
                 self._last = await self._check_record(record)
 
     async def _find_next_record(self, last: LogRecord, may_append: bool) -> LogRecord | None:
