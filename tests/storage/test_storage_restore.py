@@ -2,6 +2,7 @@
 
 import asyncio
 import json
+import os
 import shutil
 import time
 from types import SimpleNamespace
@@ -23,8 +24,9 @@ from tests.operations.test_restore import (
 from tests.support.cluster import wait_until
 from tests.support.operations import send_request
 from tests.support.restore import replace_with_copy
+from tests.support.storage import call_origin
 from tests.support.upgrade_fixture import post_json
-from weightcast.archive.messages import RestoreArchive, RestorePlan
+from weightcast.archive.messages import ArchiveEntries, RestoreArchive, RestorePlan
 from weightcast.archive.objects.bucket import Bucket
 from weightcast.archive.objects.claims import register_cluster
 from weightcast.archive.objects.holds import write_rollback_bound
@@ -33,6 +35,7 @@ from weightcast.archive.objects.restore import restore_archive
 from weightcast.archive.objects.setup import declare_restore
 from weightcast.cli.init import DEFAULT_LEASE_SECONDS
 from weightcast.log.entry import ClusterSettings, LogEntry
+from weightcast.transport.connection import Empty
 
 FAR_OPTION = f"--next-version={FAR_VERSION}"
 
@@ -250,3 +253,30 @@ def test_restore_refuses_a_version_below_the_rollback_bound(start_cluster, stora
     result = cluster.run_command(*get_init_command(storage, FAR_OPTION, "--head-version=1"))
     assert result.returncode != 0, result.stdout
     assert "rollback-bounds/2" in result.stderr
+
+
+def test_origin_that_resumes_after_a_restore_changes_nothing(start_cluster, storage, tmp_path):
+    """Its last record is beyond the restored log's tail, so no record takes its next number."""
+    options = {"origin_count": 1, "agent_count": 0, "gateway_count": 0}
+    old = start_cluster(**options, init_arguments=SHORT_LEASE, archive_url=storage.as_uri())
+    with weightcast.Publisher() as publisher:
+        publisher.publish({"w": numpy.zeros(20_000)})
+        old.origins[0].kill()
+        backup = shutil.copytree(storage, tmp_path / "backup")
+        old.origins[0].start()
+        for value in range(1, 8):
+            publisher.publish({"w": numpy.full(20_000, float(value))})
+    old.origins[0].pause()
+    os.waitpid(old.origins[0].pid, os.WUNTRACED)
+    replace_with_copy(backup, storage)
+    new = start_cluster(**options, should_initialize=False)
+    run_init(new, storage, FAR_OPTION)
+    archived_log = ArchivedLog(Bucket(storage.as_uri()))
+    numbers = archived_log.list_numbers()
+
+    old.origins[0].resume()
+    with pytest.raises(weightcast.ConfigurationError, match="no registration of cluster_id"):
+        call_origin(SimpleNamespace(cluster=old), 0, ArchiveEntries(0), Empty)
+
+    assert archived_log.list_numbers() == numbers
+    assert publish_value(9).version == FAR_VERSION + 1

@@ -5,6 +5,7 @@ clusters/ID.NUMBER   the cluster has tried to claim that record, in case it beco
 """
 
 import contextlib
+import re
 from functools import partial
 
 from weightcast.archive.objects.ballast import create_with_ballast, write_with_ballast
@@ -13,11 +14,27 @@ from weightcast.archive.objects.log import ArchivedLog, LogRecord
 from weightcast.errors import ChecksumMismatchError, ConfigurationError
 from weightcast.log.restore_entry import get_restore_request_id
 
+_CLUSTER_ID = re.compile(r"[0-9a-f]+")
+
 
 def register_cluster(bucket: Bucket, cluster_id: str) -> None:
     """Fix the number of the cluster's claim, so that of two new clusters only one succeeds."""
     last = ArchivedLog(bucket).find_last_record()
     _register_claim(bucket, cluster_id, last.number + 1 if last else 1)
+
+
+def remove_registrations(bucket: Bucket, last_number: int) -> None:
+    """Make `check_archive_identity` fail for the clusters that claimed up to record `last_number`.
+
+    Each number stays as an attempted claim, for `list_claimants`.
+    """
+    names = bucket.list_objects(REGISTRATION_PREFIX)
+    for cluster_id in filter(_CLUSTER_ID.fullmatch, sorted(names)):
+        with contextlib.suppress(ChecksumMismatchError):
+            content = bucket.read_object(_get_name(cluster_id))
+            if content and content.isdigit() and (number := int(content)) <= last_number:
+                _register_claim(bucket, f"{cluster_id}.{number}", number)
+                bucket.remove_objects(REGISTRATION_PREFIX, [cluster_id])
 
 
 def check_registration(bucket: Bucket, cluster_id: str) -> None:

@@ -1,7 +1,8 @@
 """Appends a restore's entry to an archived log whose storage has returned to a backup.
 
 The record takes the number that the new cluster has registered, and has no generation. So it fences
-the earlier origins, and the claim after it trusts none of the backup's heartbeats.
+the earlier origins, and the claim after it trusts none of the backup's heartbeats. An origin whose
+last record the backup lacks never reads that number, so it is fenced by losing its registration.
 """
 
 import asyncio
@@ -13,7 +14,11 @@ from weightcast.archive.messages import RestoreArchive, RestorePlan
 from weightcast.archive.objects.ballast import create_with_ballast, write_with_ballast
 from weightcast.archive.objects.bucket import Bucket
 from weightcast.archive.objects.catalog import ObjectCatalog
-from weightcast.archive.objects.claims import read_registered_number, register_cluster
+from weightcast.archive.objects.claims import (
+    read_registered_number,
+    register_cluster,
+    remove_registrations,
+)
 from weightcast.archive.objects.holds import exclude_unmarked_removal, list_removals, write_hold
 from weightcast.archive.objects.log import ArchivedLog, LogRecord
 from weightcast.archive.objects.models import list_archived_models
@@ -79,6 +84,7 @@ async def restore_archive(request: RestoreArchive) -> RestorePlan:
     if request.should_write:  # First, so that no entry of a restore exists without it.
         await asyncio.to_thread(_record_restore, root, request)
     lease_seconds: list[float] = []
+    last_numbers: dict[Bucket, int] = {}
     for name in (*names, DEFAULT_MODEL):
         model_request = _ModelRequest(
             name,
@@ -89,7 +95,8 @@ async def restore_archive(request: RestoreArchive) -> RestorePlan:
         )
         bucket = Bucket(get_model_url(request.archive_url, name))
         try:
-            if (seconds := await _restore_model(bucket, model_request)) is not None:
+            last_numbers[bucket], seconds = await _restore_model(bucket, model_request)
+            if seconds is not None:
                 lease_seconds.append(seconds)
         except WeightcastError as error:
             raise type(error)(f"model {name}: {error}" if names else str(error)) from error
@@ -98,11 +105,17 @@ async def restore_archive(request: RestoreArchive) -> RestorePlan:
             f"the archive {request.archive_url} has no version to serve: use a later backup, or "
             "omit --next-version, so that the new cluster counts from version 1"
         )
+    if request.should_write:  # Last, so that a refused restore fences no cluster.
+        for bucket, number in last_numbers.items():
+            await asyncio.to_thread(remove_registrations, bucket, number)
     return RestorePlan(max(lease_seconds))
 
 
-async def _restore_model(bucket: Bucket, request: _ModelRequest) -> float | None:
-    """Return the longest lease that its last claim records, or None if it has no version."""
+async def _restore_model(bucket: Bucket, request: _ModelRequest) -> tuple[int, float | None]:
+    """Return the number of its last record before the restore, and the longest recorded lease.
+
+    The lease is that of its last claim, or None if it has no version.
+    """
     with contextlib.closing(ObjectCatalog(bucket)) as catalog:
         call, log = catalog.call_storage, ArchivedLog(bucket)
         if request.should_write:
@@ -110,8 +123,10 @@ async def _restore_model(bucket: Bucket, request: _ModelRequest) -> float | None
             await call(register_cluster, bucket, request.cluster_id)
         tail = await call(log.find_last_record)
         if tail is None or not tail.head_version:
-            return None
+            return tail.number if tail else 0, None
+        last_number = tail.number - 1
         if not _is_requested_record(tail, request):
+            last_number = tail.number
             entry = await _create_entry(catalog, tail.head_version, request)
             if request.should_write:
                 number = await call(read_registered_number, bucket, request.cluster_id)
@@ -122,7 +137,7 @@ async def _restore_model(bucket: Bucket, request: _ModelRequest) -> float | None
                         f"another cluster has written to the archive {bucket.url} during "
                         "`weightcast init`: stop its origins, and repeat the command"
                     )
-        return await call(_read_lease_seconds, log, tail)
+        return last_number, await call(_read_lease_seconds, log, tail)
 
 
 def _is_requested_record(tail: LogRecord, request: _ModelRequest) -> bool:
