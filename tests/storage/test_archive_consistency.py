@@ -19,6 +19,7 @@ from weightcast.archive.objects.claims import register_cluster
 from weightcast.archive.objects.log import ArchivedLog
 from weightcast.archive.objects.revocations import list_revoked_versions
 from weightcast.errors import (
+    ArchiveTakenOverError,
     ConfigurationError,
     NotReadyError,
     OperationTimeoutError,
@@ -267,6 +268,16 @@ def test_a_superseded_cluster_revokes_nothing(start_archive):
     with pytest.raises(PublisherFencedError, match="has taken over the archive"):
         weightcast.revoke_version(1, origins=config.origins, publish_token=config.publish_token)
     assert list_revoked_versions(old.bucket) == set()
+
+
+def test_a_superseded_cluster_refuses_a_change_of_tags_as_taken_over(start_archive):
+    old = start_archive(origin_count=1)
+    old.publish_dense()
+    weightcast.tag_version(1, "best")
+    take_over_archive(old, start_archive)
+    config = old.cluster.config
+    with pytest.raises(ArchiveTakenOverError, match="has taken over the archive"):
+        weightcast.remove_tag("best", origins=config.origins, publish_token=config.publish_token)
 
 
 def test_a_superseded_cluster_refuses_rollbacks_and_leases(start_archive):

@@ -6,6 +6,7 @@ from collections.abc import Callable, Mapping
 from typing import Any
 
 from weightcast.errors import (
+    ArchiveTakenOverError,
     HeadChangedError,
     PublisherFencedError,
     PublishOutcomeUnknownError,
@@ -130,11 +131,14 @@ class LogClient:
     async def update_registry(self, change: RegistryChange, timeout_seconds: float) -> Registry:
         """It needs the publish token. After a timeout, `change` may still take effect."""
         proposer_id = secrets.token_hex(16)
-        return await self._run(
-            lambda quorum: RegistryProposer(quorum, proposer_id, change).update_registry(),
-            "confirm the change (it may still take effect)",
-            timeout_seconds,
-        )
+        try:
+            return await self._run(
+                lambda quorum: RegistryProposer(quorum, proposer_id, change).update_registry(),
+                "confirm the change (it may still take effect)",
+                timeout_seconds,
+            )
+        except PublisherFencedError as error:  # That class would mean that nothing has changed.
+            raise ArchiveTakenOverError(str(error)) from error
 
     async def store_revocation(
         self,
