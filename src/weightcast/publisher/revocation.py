@@ -81,7 +81,8 @@ async def commit_revocation(
     request = PublishRequest(0, None, False, timeout_seconds, None)
     async with contextlib.AsyncExitStack() as stack:
         origins = await stack.enter_async_context(OriginConnections(config, Role.PUBLISH))
-        log = host_log = LogClient(origins)
+        host_origins, log = origins, LogClient(origins)
+        host_log = log
         entry = await resolve_version(log, version, request.remaining_seconds)
         version = key = entry.version
         head = await log.read_head(timeout_seconds=request.remaining_seconds)
@@ -94,7 +95,7 @@ async def commit_revocation(
         check_revocation_count(versions, version)
         if entry.base is not None:  # Hosts follow only the log of its base.
             base_origins = OriginConnections(config.select_model(entry.base.model), Role.PUBLISH)
-            host_log = LogClient(await stack.enter_async_context(base_origins))
+            host_log = LogClient(host_origins := await stack.enter_async_context(base_origins))
             key = derive_revocation_key(VersionReference(config.model, version, entry.digest))
             keys = await host_log.read_revoked_versions(timeout_seconds=request.remaining_seconds)
             check_revocation_count(keys, key)
@@ -103,7 +104,9 @@ async def commit_revocation(
             await host_log.store_revocation(key, request.remaining_seconds, awaits_hosts=False)
         unfenced_version = 0
         if (settings := await log.read_settings()).archive_url:
-            unfenced_version = await _archive_revocation(ArchiveClient(origins), version, request)
+            unfenced_version = await _archive_revocation(origins, version, version, request)
+            if key != version:
+                await _archive_revocation(host_origins, key, version, request)
         try:
             await log.resolve_rollbacks(request.remaining_seconds)
             head = await log.read_head(timeout_seconds=request.remaining_seconds)
@@ -168,12 +171,18 @@ async def _notify_origin(origin: PersistentConnection, message: RevokeVersion) -
         await asyncio.sleep(RETRY_DELAY_SECONDS)
 
 
-async def _archive_revocation(client: ArchiveClient, version: int, request: PublishRequest) -> int:
-    """Return the highest version that origins of an earlier generation may still serve."""
+async def _archive_revocation(
+    origins: OriginConnections, key: int, version: int, request: PublishRequest
+) -> int:
+    """Return the highest version that origins of an earlier generation may still serve.
+
+    `key` stands for `version` in the log of `origins`.
+    """
+    client = ArchiveClient(origins)
     while True:
         try:
             timeout_seconds = max(request.remaining_seconds, RETRY_DELAY_SECONDS)
-            message = ArchiveRevocation(version)
+            message = ArchiveRevocation(key)
             reply, _ = await client.call_any(message, RevocationArchived, timeout_seconds)
             return reply.unfenced_version
         except (ArchiveTakenOverError, PublisherFencedError):

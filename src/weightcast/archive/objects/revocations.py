@@ -11,4 +11,6 @@ def write_revocation(bucket: Bucket, version: int) -> None:
 
 
 def list_revoked_versions(bucket: Bucket) -> set[int]:
-    return set(map(int, filter(str.isdecimal, bucket.list_objects(_PREFIX))))
+    """A negative item is the key of an adapter's version, from `derive_revocation_key`."""
+    names = bucket.list_objects(_PREFIX)
+    return {int(name) for name in names if name.removeprefix("-").isdecimal()}

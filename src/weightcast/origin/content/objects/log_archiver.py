@@ -146,8 +146,7 @@ class LogArchiver:
         self.raise_if_superseded()
         archived_versions = await self.import_revocations()
         for version in sorted(set(self._log.revoked_versions) - archived_versions):
-            if version > 0:  # An adapter's own archive has the others.
-                await self.archive_revocation(version)
+            await self.archive_revocation(version)
 
     async def archive_epoch(self, epoch: int) -> None:
         """Return once every later generation of this cluster will find `epoch` when it starts."""
