@@ -8,6 +8,15 @@ Each has an expected failure in `tests/known_issues/`. The arguments come from r
 subtracting d4. What remains about version 2 is that it equals B + d2, and version 3 − d3. Every value of it satisfies both for some B and d3, so no repair can
 find it. Only more redundancy helps, which is the same choice as for any damage beyond the parity of 0.8%.
 
+## The log
+
+**`revoke` while two hosts each lose a different origin.** Every host has confirmed to some origin, so combining the origins' confirmations looks sufficient. It is not safe with today's tables.
+Let only origin B have the revocation, and let a host confirm it there. The host restarts without its admission record, gets a lease from A and C, and is cut off. A and C then learn the revocation
+and wait for the host, and B's confirmation would end that wait although the host has forgotten it. A confirmation must therefore name the last lease that it covers, which no table or message does.
+
+**A rollback under fast publishing.** An origin promises ballots only for the version after its head, so a rollback cannot reserve a later number, and the learner needs fewer round trips for each.
+Taking an epoch would fence the learner. A fix needs a new state on the origins that defers the learner's next entry, with a timeout for a rollback that dies.
+
 ## `publish --watch`
 
 The watcher sees a directory and the log. In each case, two histories that need opposite answers leave the same state.
