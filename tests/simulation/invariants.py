@@ -208,7 +208,7 @@ class Invariants(logging.Handler):
         return remove(store, update_ids)
 
     def _check_archive_limit(
-        self, take_space: Callable, store: ArchiveStore, byte_count: int, *, may_exceed_limit: bool
+        self, take_space: Callable, store: ArchiveStore, byte_count: int, **options: bool
     ) -> None:
         """Only a compaction or a repair in progress may exceed the limit."""
 
@@ -220,7 +220,7 @@ class Invariants(logging.Handler):
 
         # The call may drop packs, and another thread may seal one before it returns.
         previous_bytes, was_rewriting = measure_excess()
-        take_space(store, byte_count, may_exceed_limit=may_exceed_limit)
+        take_space(store, byte_count, **options)
         excess_bytes, is_rewriting = measure_excess()
         if byte_count > 0 and min(previous_bytes, excess_bytes) > 0:
             self.counts["write_above_archive_limit"] += 1

@@ -15,6 +15,7 @@ class _Store(Protocol):
     directory: Path
     used_bytes: int
     drop_history: Callable[[int], Coroutine[Any, Any, None]] | None
+    count_history_bytes: Callable[[], int]
 
     @property
     def nominal_available_bytes(self) -> int: ...
@@ -101,6 +102,11 @@ class ArchiveSpace:
         has_default_limit = self.configured_limit_bytes is None
         is_alone = self.sharing_origin_count == 1
         return has_default_limit and is_alone and self._free_bytes < required_bytes
+
+    def count_history_bytes(self, excluded_store: _Store) -> int:
+        """Return the most that `free_other_stores` could free for `excluded_store`."""
+        stores = [store for store in self._stores.values() if store is not excluded_store]
+        return sum(store.count_history_bytes() for store in stores if store.drop_history)
 
     async def free_other_stores(
         self, store: _Store, required_bytes: int, min_store_bytes: int = 0

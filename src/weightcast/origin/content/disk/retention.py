@@ -39,6 +39,7 @@ class ArchiveRetention:
         self._proposed: dict[str, tuple[LogEntry, float]] = {}
         self._initial_update_ids = set(store.packs)
         store.free_space, store.drop_history = self.free_space, self._drop_history
+        store.count_history_bytes = lambda: self._count_droppable_bytes(includes_unnamed=False)
 
     def get_version(self, update_id: str) -> int | None:
         """Return the committed version whose entry names `update_id`."""
@@ -85,10 +86,12 @@ class ArchiveRetention:
         if entry.version > self._indexed_version:
             self._proposed[entry.update_id] = entry, get_boot_seconds()
 
-    async def free_space(self, required_bytes: int) -> None:
+    async def free_space(self, required_bytes: int) -> bool:
         """Drop unnamed packs, then the oldest versions, until `required_bytes` fit or none may.
 
         No version is dropped for space that other programs have taken from the archive.
+        Return False if `required_bytes` exceed the head's size, and would not fit without any
+        unprotected version. Then versions are dropped only for the head's size, as always.
         """
         store = self._store
         # After this write, periodic work frees space for a full copy and for the next upload.
@@ -96,16 +99,37 @@ class ArchiveRetention:
         pack_bytes = required_bytes + required_bytes // 16  # With its tables and headers.
         store.space.record_reservation(pack_bytes + 2 * max(required_bytes, self.get_head_size()))
         await self._wait_for_pins(required_bytes)
-        await store.space.free_other_stores(store, required_bytes, store.used_bytes)
+        may_drop_history = await self._may_drop_history(required_bytes)
+        target_bytes = required_bytes if may_drop_history else self.get_head_size()
+        await store.space.free_other_stores(store, target_bytes, store.used_bytes)
         if get_version(self._log.head) < self.publisher_head_version:
-            await self.drop_old_versions(required_bytes)  # An unknown entry may name any pack.
+            await self.drop_old_versions(target_bytes)  # An unknown entry may name any pack.
         elif self._store.available_bytes < required_bytes:
             await self._store.measure_capacity()
             unnamed_ids = [key for key in store.packs if not self.get_version(key)]
             excess_bytes = required_bytes - store.available_bytes
             await self._drop_packs(self._select_packs(unnamed_ids, excess_bytes))
-            await self._drop_oldest_packs(self._store.packs, required_bytes)
-        await store.space.free_other_stores(store, required_bytes)
+            await self._drop_oldest_packs(self._store.packs, target_bytes)
+        await store.space.free_other_stores(store, target_bytes)
+        return may_drop_history
+
+    async def _may_drop_history(self, required_bytes: int) -> bool:
+        store = self._store
+        if required_bytes <= max(self.get_head_size(), store.nominal_available_bytes):
+            return True
+        await store.measure_capacity()
+        is_log_current = get_version(self._log.head) >= self.publisher_head_version
+        return required_bytes <= (
+            store.nominal_available_bytes
+            + self._count_droppable_bytes(includes_unnamed=is_log_current)
+            + store.space.count_history_bytes(store)
+        )
+
+    def _count_droppable_bytes(self, *, includes_unnamed: bool) -> int:
+        packs = self._store.packs
+        candidates = [key for key in packs if includes_unnamed or self.get_version(key)]
+        update_ids = self._select_packs(candidates, self._store.used_bytes)
+        return sum(packs[update_id].size for update_id in update_ids)
 
     async def drop_old_versions(self, required_bytes: int) -> None:
         """Like `free_space`, but keep the unnamed packs, whose publishers may yet commit them.

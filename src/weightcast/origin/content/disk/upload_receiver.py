@@ -47,6 +47,7 @@ EXPIRY_INTERVAL_SECONDS = 0.5
 class Upload:
     manifest: Manifest
     connections: set[Connection]
+    may_drop_history: bool = True  # False: it fits only if it is sparse or compressible.
     activity_seconds: float = field(default_factory=time.monotonic)  # Of a publisher's last call.
     download: Download | None = None
     writer: PackWriter | None = None
@@ -163,8 +164,8 @@ class UploadReceiver:
             or arriving_uploads[MAX_ARRIVING_COUNT - 1 :]
         ):
             self._drop_upload(upload, "too many uploads are arriving")
-        await self._retention.free_space(manifest.total_size)
-        upload = self.uploads[manifest.update_id] = Upload(manifest, {connection})
+        may_drop_history = await self._retention.free_space(manifest.total_size)
+        upload = self.uploads[manifest.update_id] = Upload(manifest, {connection}, may_drop_history)
         upload.task = create_logged_task(self._receive_upload(upload))
         await asyncio.sleep(0)  # Starts the download before any agent asks for its chunks.
         if upload.error is not None:
@@ -198,7 +199,9 @@ class UploadReceiver:
         has_base = self._is_base_expected(manifest.base_update_id)
         has_base &= manifest.update_id not in self._store.packs  # Else its deltas were of no use.
         has_base &= self._store.can_extend_chain(manifest.base_update_id or "", [manifest])
-        async with self._store.open_writer(manifest) as writer:
+        async with self._store.open_writer(
+            manifest, may_drop_history=upload.may_drop_history
+        ) as writer:
             upload.writer = writer
             sink = PackSink(self._store, writer, manifest.base_update_id if has_base else None)
             try:
