@@ -220,6 +220,24 @@ def test_init_names_a_corrupt_registry_object(start_cluster, tmp_path, model):
     assert cluster.run_command("init").returncode == 0
 
 
+@pytest.mark.parametrize(("options", "expected"), [((), 5), (("--keep-every=0",), 0)])
+def test_new_model_of_a_later_cluster_has_the_keep_every_of_the_last_init(
+    start_cluster, tmp_path, options, expected
+):
+    url = (tmp_path / "archive").as_uri()
+    arguments = (*SHORT_LEASE, "--keep-every=5")
+    cluster = start_cluster(**ORIGINS_ONLY, archive_url=url, init_arguments=arguments)
+    publish_seed("policy", 1)
+    for init_options in (options, ()):
+        for origin in cluster.origins:
+            origin.terminate()
+        run_new_cluster(cluster, f"--archive-url={url}", *init_options)
+
+    publish_seed("later", 2)
+
+    assert weightcast.read_settings(model="later")["keep_every"] == expected
+
+
 def test_the_options_of_init_override_what_each_model_inherits(start_cluster, tmp_path):
     url = (tmp_path / "archive").as_uri()
     cluster = start_cluster(**ORIGINS_ONLY, archive_url=url, init_arguments=SHORT_LEASE)

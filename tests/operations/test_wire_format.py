@@ -24,7 +24,7 @@ FINGERPRINTS = {
     6: "a90f9545716d0bd6",
     7: "77011b1e74702c3e",
     8: "50ca94e35f451ec4",
-    9: "670b78fb0c066a72",
+    9: "ed3bef2f88d5598f",
 }
 OTHER_MODULES = (
     "fleet.adapter_hosts",

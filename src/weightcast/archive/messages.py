@@ -78,6 +78,7 @@ class StoragePrepared(Struct, frozen=True):
     min_next_version: int  # From the archive's last restore.
     max_pin_seconds: float = 0.0  # From the `init` of the archive's last cluster. 0: unknown.
     may_have_lost_models: bool = False  # From the archive's last restore.
+    keep_every: int = 0  # From the `init` of the archive's last cluster.
 
 
 class RestoreArchive(Struct, frozen=True):

@@ -141,6 +141,7 @@ def run_init(
             accept_data_loss,
             timeout_seconds,
             inherits_pin_seconds=max_pin_seconds is None,
+            inherits_keep_every=keep_every is None,
             is_previous_cluster_stopped=previous_cluster_stopped,
         )
     )
@@ -256,6 +257,7 @@ async def _initialize(
     timeout_seconds: float,
     *,
     inherits_pin_seconds: bool,
+    inherits_keep_every: bool,
     is_previous_cluster_stopped: bool,
 ) -> tuple["ClusterSettings", bool]:
     """Return the settings, and whether a restore was completed."""
@@ -289,6 +291,7 @@ async def _initialize(
                 proposed,
                 timeout_seconds,
                 inherits_pin_seconds=inherits_pin_seconds,
+                inherits_keep_every=inherits_keep_every,
                 is_previous_cluster_stopped=is_previous_cluster_stopped,
             )
             if proposed.restored_version:

@@ -10,7 +10,7 @@ from functools import partial
 
 from weightcast.archive.objects.ballast import create_with_ballast, write_with_ballast
 from weightcast.archive.objects.bucket import REGISTRATION_PREFIX, Bucket
-from weightcast.archive.objects.log import ArchivedLog, LogRecord
+from weightcast.archive.objects.log import ArchivedLog, Claim, LogRecord
 from weightcast.errors import ChecksumMismatchError, ConfigurationError
 from weightcast.log.restore_entry import get_restore_request_id
 
@@ -77,17 +77,16 @@ def check_archive_identity(bucket: Bucket, cluster_id: str, last: LogRecord | No
     )
 
 
-def read_initial_pin_seconds(bucket: Bucket) -> float:
-    """Return `initial_pin_seconds` of the last generation's claim, or 0 without an intact one."""
+def read_last_claim(bucket: Bucket) -> Claim | None:
+    """Return the last generation's claim, if it is intact."""
     log = ArchivedLog(bucket)
     with contextlib.suppress(ChecksumMismatchError):
         record = log.find_last_record()
         while record and record.generation is None and _is_restore_record(record):
             record = log.read_record(record.number - 1)
         if record and record.generation:
-            claim = log.read_record(record.generation.number).claim
-            return claim.initial_pin_seconds if claim else 0.0
-    return 0.0
+            return log.read_record(record.generation.number).claim
+    return None
 
 
 def _is_restore_record(record: LogRecord) -> bool:

@@ -58,6 +58,7 @@ class Claim(msgspec.Struct, frozen=True):
     max_pin_seconds: float
     unfenced_version: int  # The highest that an UNKNOWN predecessor, however early, can serve.
     initial_pin_seconds: float = 0.0  # The cluster's `max_pin_seconds` from `init`. 0: unknown.
+    initial_keep_every: int = 0  # Likewise, its `keep_every`.
 
     @property
     def stopped_predecessor_id(self) -> str | None:

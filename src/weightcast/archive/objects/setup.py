@@ -32,11 +32,13 @@ async def prepare_storage(
     timeout_seconds: float,
     *,
     inherits_pin_seconds: bool = False,
+    inherits_keep_every: bool = False,
     is_previous_cluster_stopped: bool = False,
 ) -> ClusterSettings:
     """Return `settings` with the effects of the last restore, or raise. No origin has them yet.
 
     With `inherits_pin_seconds`, they also get the previous cluster's `max_pin_seconds`, if any.
+    With `inherits_keep_every`, they get its `keep_every`.
     """
     is_stopped = is_previous_cluster_stopped or settings.restored_version > 0  # A restore needs it.
     request = PrepareStorage(settings.archive_url, settings.cluster_id, is_stopped)
@@ -44,6 +46,8 @@ async def prepare_storage(
     version = max(settings.restored_version, *(reply.min_next_version for reply in replies))
     if inherits_pin_seconds and (pin_seconds := max(reply.max_pin_seconds for reply in replies)):
         settings = msgspec.structs.replace(settings, max_pin_seconds=pin_seconds)
+    if inherits_keep_every and (keep_every := max(reply.keep_every for reply in replies)):
+        settings = msgspec.structs.replace(settings, keep_every=keep_every)
     if not settings.restored_version and any(reply.may_have_lost_models for reply in replies):
         settings = msgspec.structs.replace(settings, may_have_lost_models=True)
     return msgspec.structs.replace(settings, min_next_version=version)

@@ -202,6 +202,7 @@ class Ownership:
             if previous and is_known
             else tail.head_version,
             initial_pin_seconds=settings.max_pin_seconds,
+            initial_keep_every=settings.keep_every,
         )
         generation = Generation(tail.number + 1, self.incarnation)
         return LogRecord(

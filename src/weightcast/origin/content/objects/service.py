@@ -124,10 +124,12 @@ class StorageService:
             await asyncio.to_thread(check_model_archives, bucket)
             await self._register_cluster(bucket, message)
         await asyncio.to_thread(claims.check_registration, bucket, message.cluster_id)
+        claim = await asyncio.to_thread(claims.read_last_claim, bucket)
         return messages.StoragePrepared(
             await asyncio.to_thread(read_min_next_version, bucket),
-            await asyncio.to_thread(claims.read_initial_pin_seconds, bucket),
+            claim.initial_pin_seconds if claim else 0.0,
             await asyncio.to_thread(read_may_have_lost_models, bucket),
+            claim.initial_keep_every if claim else 0,
         )
 
     async def _restore_archive(
