@@ -238,6 +238,21 @@ def test_new_model_of_a_later_cluster_has_the_keep_every_of_the_last_init(
     assert weightcast.read_settings(model="later")["keep_every"] == expected
 
 
+def test_repeated_restore_refuses_another_head_version(start_cluster, tmp_path):
+    url = (tmp_path / "archive").as_uri()
+    cluster = start_cluster(**ORIGINS_ONLY, archive_url=url, init_arguments=SHORT_LEASE)
+    for seed in (1, 2):
+        publish_seed("policy", seed)
+    for origin in cluster.origins:
+        origin.terminate()
+    run_new_cluster(cluster, *(options := (f"--archive-url={url}", "--next-version=9")))
+
+    assert cluster.run_command("init", *options, "--head-version=policy=2").returncode == 0
+    result = cluster.run_command("init", *options, "--head-version=policy=1")
+    assert result.returncode and "`weightcast rollback 1 --model policy`" in result.stderr
+    assert cluster.run_command("rollback", "1", "--model", "policy").returncode == 0
+
+
 def test_the_options_of_init_override_what_each_model_inherits(start_cluster, tmp_path):
     url = (tmp_path / "archive").as_uri()
     cluster = start_cluster(**ORIGINS_ONLY, archive_url=url, init_arguments=SHORT_LEASE)

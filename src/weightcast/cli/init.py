@@ -248,6 +248,28 @@ def _check_live_settings(registry: "Registry", model: str, values: Iterable[floa
             )
 
 
+async def _check_restored_head(
+    config: ClusterConfig, restored_version: int, head_version: int, timeout_seconds: float
+) -> None:
+    """Raise ConfigurationError if an earlier `init` has restored another `head_version`."""
+    from weightcast.log.client import LogClient
+    from weightcast.transport.persistent import OriginConnections
+    from weightcast.transport.router import Role
+
+    async with OriginConnections(config, Role.PUBLISH) as origins:
+        log = LogClient(origins)
+        if await log.read_head(timeout_seconds=timeout_seconds) is None:
+            return
+        entry = await log.read_entry(restored_version, timeout_seconds=timeout_seconds)
+    if entry.rollback_version != head_version:
+        raise ConfigurationError(
+            f"{head_version=} was not applied, because the cluster is already restored, and "
+            f"version {restored_version} of model {config.model} has the weights of version "
+            f"{entry.rollback_version}: run `weightcast rollback {head_version} --model "
+            f"{config.model}`"
+        )
+
+
 async def _initialize(
     config: ClusterConfig,
     proposed: "ClusterSettings",
@@ -304,6 +326,12 @@ async def _initialize(
         if settings.archive_url:
             await wait_for_claim(connections, timeout_seconds)
         await initialize_models(connections, timeout_seconds, report_wait)
-        for model in head_versions:  # A publish has released the bases of older versions.
-            await tag_base_of_head(config.select_model(model), timeout_seconds)
+        for model, head_version in head_versions.items():
+            model_config = config.select_model(model)
+            if settings.cluster_id != proposed.cluster_id:
+                await _check_restored_head(
+                    model_config, settings.restored_version, head_version, timeout_seconds
+                )
+            # A publish has released the bases of older versions.
+            await tag_base_of_head(model_config, timeout_seconds)
         return settings, is_restored or (settings == proposed and proposed.restored_version > 0)
