@@ -11,6 +11,7 @@ from weightcast.engines.external.client import ServerError
 from weightcast.engines.external.generation.output import OutputBuffer
 from weightcast.engines.external.generation.request import ParsedRequest
 from weightcast.engines.external.server_api import Delta, ServerApi, ServerRequest
+from weightcast.engines.external.servers.sglang.api import SglangApi
 from weightcast.errors import InvalidRequestError
 
 
@@ -134,6 +135,27 @@ async def test_withheld_stop_string_does_not_select_one_before_min_tokens():
     await output.count_stops_after_min_tokens(deltas, [0], detokenize)
     output.add_deltas(deltas)
     assert not output.has_stop_text
+
+
+async def test_sglang_token_ids_wait_for_their_text_and_logprobs():
+    class Client:
+        socket_path = "server.sock"
+
+        async def stream_events(self, path, body, decoder, on_response):
+            for data, text, count in ((b"abc", "a", 1), (b"", "b", 2), (b"d", "cd", 4)):
+                logprobs = {"token_logprobs": [-1.0] * len(text)}
+                event = {"choices": [{"text": text, "token_ids": list(data), "logprobs": logprobs}]}
+                if body.get("stream_options", {}).get("continuous_usage_stats"):
+                    event["usage"] = {"completion_tokens": count}
+                yield [decoder.decode(json.dumps(event))]
+
+    stream = SglangApi(Client()).stream_completion(
+        ServerRequest(None, [1], 9, 0, True, "", {}), None
+    )
+    deltas = [
+        (bytes(x.token_ids), x.text, len(x.logprobs)) async for batch in stream for x in batch
+    ]
+    assert deltas == [(b"a", "a", 1), (b"b", "b", 1), (b"cd", "cd", 2)]
 
 
 def test_detected_repetition_finishes_the_output():

@@ -98,8 +98,13 @@ class _Choice(msgspec.Struct, gc=False):
     stop_reason: int | str | None = None  # A string only for a stop string.
 
 
+class _Usage(msgspec.Struct, gc=False):
+    completion_tokens: int | None = None
+
+
 class _Event(msgspec.Struct, gc=False):
     choices: list[_Choice] = []
+    usage: _Usage | None = None
     error: Any = None
 
 
@@ -133,6 +138,8 @@ class ServerApi:
     has_unprotected_routes: ClassVar[bool] = False
     # It reports the first part of the text of a token that ends inside a character.
     splits_token_text: ClassVar[bool] = False
+    # An event can have token IDs whose text and logprobs follow later. Its usage excludes them.
+    reports_token_ids_early: ClassVar[bool] = False
 
     def __init__(self, client: ServerClient) -> None:
         if self.has_unprotected_routes and not client.socket_path:
@@ -232,6 +239,10 @@ class ServerApi:
             body["logprobs"] = completion.top_logprob_count
         if completion.top_logprob_count:
             body["return_tokens_as_token_ids"] = True
+        if self.reports_token_ids_early:
+            body["stream_options"] = {"continuous_usage_stats": True, "include_usage": False}
+        early_ids: list[int] = []
+        token_count = 0
         stream = self.client.stream_events(
             "/v1/completions", body, _event_decoder, confirm_identity
         )
@@ -245,7 +256,16 @@ class ServerApi:
                         if choice.token_ids is None and choice.text:
                             raise ServerError("the server ignores return_token_ids; upgrade it")
                         logprobs = choice.logprobs.token_logprobs if choice.logprobs else None
-                        token_ids = choice.token_ids or []
+                        token_ids, early_ids = early_ids + (choice.token_ids or []), []
+                        total_count = event.usage.completion_tokens if event.usage else None
+                        if (
+                            self.reports_token_ids_early
+                            and total_count
+                            and not choice.finish_reason
+                        ):
+                            count = total_count - token_count
+                            token_ids, early_ids = token_ids[:count], token_ids[count:]
+                        token_count += len(token_ids)
                         deltas.append(Delta(token_ids, choice.text, logprobs, choice.finish_reason))
                         if choice.logprobs and completion.top_logprob_count:
                             deltas[-1].top_logprobs = choice.logprobs.parse_top_logprobs()

@@ -65,6 +65,7 @@ def _check_stop_patterns(patterns: object) -> None:
 class SglangApi(ReloadableServerApi):
     server_name = "SGLang"
     splits_token_text = True
+    reports_token_ids_early = True
     adapter_route_prefix = ""
     logprobs_setting = "SGLANG_RETURN_ORIGINAL_LOGPROB=1"
     grammar_fields = frozenset({"ebnf", "json_schema", "regex", "response_format"})
