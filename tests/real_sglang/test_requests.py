@@ -25,8 +25,9 @@ REPLY = [*QUESTION, {"role": "assistant", "content": "r"}]
 TEMPLATE = (
     "{{ reasoning_effort }}{% if tools %}<tool_call>{{ tools[0].function.name }}{% endif %}"
     "{% if prints_tools and tools %}{{ tools | tojson }}{% endif %}"
-    "{% for message in messages %}<{{ message.role }}>{{ message.content }}.{% endfor %}"
-    "{% if add_generation_prompt %}<assistant>{% endif %}"
+    "{{ enable_thinking }}{{ thinking }}{% for message in messages %}<{{ message.role }}>"
+    "{{ message.name or '' }}{{ message.reasoning_content or '' }}{{ message.content }}."
+    "{% endfor %}{% if add_generation_prompt %}<assistant>{% endif %}"
 )
 SCHEMA = {"type": "object", "properties": {"a": {"const": 7}}, "required": ["a"]}
 SCHEMA |= {"additionalProperties": False}
@@ -35,6 +36,7 @@ SCHEMA |= {"additionalProperties": False}
 @pytest.fixture(scope="module")
 def learner(tmp_path_factory):
     learner = Learner(tmp_path_factory.mktemp("model"), transformers.LlamaConfig(**SETTINGS))
+    learner.model.float()  # With bfloat16, rounding errors grow with each test's step.
     learner.model.generation_config.update(do_sample=True, top_k=1, repetition_penalty=2.0)
     (learner.directory / "chat_template.jinja").write_text(TEMPLATE)
     return learner
@@ -43,7 +45,8 @@ def learner(tmp_path_factory):
 @pytest.fixture(scope="module")
 def server_url(learner, tmp_path_factory):
     directory = shutil.copytree(learner.save_step(0), tmp_path_factory.mktemp("start") / "model")
-    with serve_checkpoint(directory, "--constrained-json-disable-any-whitespace") as url:
+    arguments = ("--dtype=float32", "--constrained-json-disable-any-whitespace")
+    with serve_checkpoint(directory, *arguments) as url:
         yield url
 
 
@@ -64,7 +67,7 @@ def compute_logprobs(learner, prompt_ids, token_ids) -> torch.Tensor:
 def check_output(learner, prompt_ids, sink) -> None:
     logprobs = compute_logprobs(learner, prompt_ids, sink.token_ids)
     expected = logprobs[range(len(logprobs)), sink.token_ids]
-    assert (torch.tensor(sink.logprobs) - expected).abs().mean() < 0.03
+    assert (torch.tensor(sink.logprobs) - expected).abs().mean() < 0.003
 
 
 async def render_chat(executor, learner, **fields) -> str:
@@ -190,12 +193,17 @@ async def test_chat_template_gets_the_requested_conversation(executor, learner):
     parts = [{"role": "developer", "content": [{"type": "text", "text": "q"}]}]
     tools = [{"type": "function", "function": {"name": "search"}}]
     continued = {"messages": REPLY, "continue_final_message": True}
+    reasoned_reply = [*QUESTION, REPLY[-1] | {"reasoning_content": "t"}]
+    thinking_fields = {"reasoning_effort": "low", "chat_template_kwargs": {"thinking": False}}
     for fields, expected_prompt in [
         ({"messages": REPLY}, "<user>q.<assistant>r.<assistant>"),
         ({"messages": REPLY, "add_generation_prompt": False}, "<user>q.<assistant>r."),
         (continued, "<user>q.<assistant>r"),
         (continued | {"add_generation_prompt": False}, "<user>q.<assistant>r"),
         ({"messages": QUESTION, "reasoning_effort": "low"}, "low<user>q.<assistant>"),
+        (continued | {"messages": reasoned_reply}, "<user>q.<assistant>tr"),
+        ({"messages": [QUESTION[0] | {"name": "n"}]}, "<user>nq.<assistant>"),
+        ({"messages": QUESTION} | thinking_fields, "lowFalse<user>q.<assistant>"),
         ({"messages": parts}, "<system>q.<assistant>"),
         ({"messages": QUESTION, "tools": tools}, "<tool_call>search<user>q.<assistant>"),
         (
@@ -226,3 +234,11 @@ async def test_update_under_load_hands_off_and_leaves_no_stale_prefix(host, exec
             check_output(previous_learner, PROMPT, sink)
         check_output(learner, PROMPT, await complete_request(executor, PROMPT, 8, ignore_eos=True))
         assert not executor.get_state().engine_error
+
+
+async def test_request_resumes_before_the_last_token_of_the_context(executor):
+    prompt = [1] * (SETTINGS["max_position_embeddings"] - 8)
+    fields = {"token_ids": (2,) * 7, "version": 1, "ignore_eos": True}
+    sink = await complete_request(executor, prompt, 8, **fields)
+    assert (sink.outcome, len(sink.token_ids)) == ("length", 1)
+    assert (await complete_request(executor, prompt, 9, **fields)).outcome == "invalid_request"

@@ -7,9 +7,11 @@ from sglang.srt.plugins.hook_registry import HookRegistry, HookType
 
 from weightcast.engines.rank.signatures import check_signatures
 from weightcast.engines.releases import check_release
-from weightcast.engines.sglang_plugin.chat import select_prompt_tools
+from weightcast.engines.sglang_plugin.chat import restore_chat, select_prompt_tools
 from weightcast.engines.sglang_plugin.listener import add_unix_listener
 from weightcast.engines.sglang_plugin.loader import RankLoader
+from weightcast.engines.sglang_plugin.model_settings import convert_rope_parameters
+from weightcast.engines.sglang_plugin.prompts import align_prompt_tail, extend_input_limit
 from weightcast.engines.sglang_plugin.protocol import SOCKET_VARIABLE
 from weightcast.engines.sglang_plugin.requests import SglangHandler
 
@@ -18,6 +20,10 @@ _RUNNER = "srt.model_executor.runner.base_runner:BaseRunner"
 _UPDATER = "srt.managers.scheduler_components.weight_updater:SchedulerWeightUpdaterManager"
 _SOCKETS = "srt.entrypoints.http_server:_reserved_sockets"
 _TOOLS = "srt.entrypoints.openai.serving_chat:OpenAIServingChat._prompt_tools"
+_TEMPLATE = "srt.entrypoints.openai.serving_chat:OpenAIServingChat._apply_jinja_template"
+_HEADER = "srt.managers.incremental_detokenize:build_detokenize_header"
+_LIMITS = "srt.managers.utils:get_request_length_limits"
+_LEGACY_ROPE_CONFIGS = ("olmo3.Olmo3Config", "qwen3_next.Qwen3NextConfig")
 _SIGNATURES = {
     f"{_LOADER}.load_weights": "self model model_config device_config",
     f"{_LOADER}.load_weights_only": "model weights target_device",
@@ -30,6 +36,9 @@ _SIGNATURES = {
     f"{_UPDATER}._select_runners": "self selector",
     _SOCKETS: "config reserved_socket",
     _TOOLS: "self request",
+    _TEMPLATE: "self request",
+    _HEADER: "req",
+    _LIMITS: "context_len kv_capacity",
 }
 
 
@@ -43,8 +52,14 @@ def register_hooks() -> None:
         f"{_RUNNER}.warmup": loader.warm_up_runner,
         f"{_UPDATER}.check_weights": SglangHandler(loader).check_weights,
         _TOOLS: select_prompt_tools,
+        _TEMPLATE: restore_chat,
+        _HEADER: align_prompt_tail,
+        _LIMITS: extend_input_limit,
     }
     if SOCKET_VARIABLE in os.environ:
         hooks[_SOCKETS] = add_unix_listener
     for name, hook in hooks.items():
         HookRegistry.register(f"sglang.{name.replace(':', '.')}", hook, HookType.AROUND)
+    for name in _LEGACY_ROPE_CONFIGS:  # Optional, because each load checks the embeddings.
+        target = f"sglang.srt.configs.{name}.__init__"
+        HookRegistry.register(target, convert_rope_parameters, HookType.AROUND, required=False)

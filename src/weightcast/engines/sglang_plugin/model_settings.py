@@ -1,15 +1,33 @@
 """Refuses a server that would compute another function of the weights than transformers does."""
 
+from collections.abc import Callable
 from typing import Any
 
 from sglang.srt.layers.radix_attention import AttentionType, RadixAttention
 from sglang.srt.runtime_context import get_model
+from sglang.srt.utils import cpu_has_amx_support, is_cpu
 
 from weightcast.engines.rank.model_settings import check_long_rope, check_window, refuse_overrides
+from weightcast.engines.rank.rotary import check_rotary_cache, load_rotary_reference
 from weightcast.engines.transformers.config import get_uniform_window, list_layer_windows
 from weightcast.errors import ConfigurationError
 
 _LENGTH_OPTION = "--context-length"
+
+
+def convert_rope_parameters(
+    original: Callable[..., None], config: Any, *arguments: Any, **settings: Any
+) -> None:
+    """Initialize a configuration class that reads only `rope_theta` and `rope_scaling`.
+
+    SGLang's OLMo 3 applies `rope_scaling` only to layers with full attention.
+    """
+    parameters = settings.get("rope_parameters") or {}
+    parameters = parameters.get("full_attention") or parameters
+    if "rope_theta" in parameters and not settings.get("rope_scaling"):
+        del settings["rope_parameters"]
+        settings |= {"rope_theta": parameters["rope_theta"], "rope_scaling": dict(parameters)}
+    original(config, *arguments, **settings)
 
 
 def check_model_settings(model: Any, model_config: Any) -> None:
@@ -41,3 +59,14 @@ def check_model_settings(model: Any, model_config: Any) -> None:
         if hasattr(module, "long_short_cos_sin_cache"):  # One long sequence switches its batch.
             uses_long_factors = max_length > module.original_max_position_embeddings
             check_long_rope(module, config, uses_long_factors, _LENGTH_OPTION)
+    reference = load_rotary_reference(model_config.model_path, model_config.revision)
+    for name, layer in layers.items():
+        attention_name = name.rpartition(".")[0]
+        attention = model.get_submodule(attention_name)
+        if type(attention).__name__ == "Gemma3Attention" and not (
+            is_cpu() and cpu_has_amx_support()
+        ):
+            continue  # It ignores its own embedding, and applies the model's, from transformers.
+        for module in attention.children():
+            if (cache := getattr(module, "cos_sin_cache", None)) is not None:
+                check_rotary_cache(attention_name, cache, layer.layer_id, reference, max_length)

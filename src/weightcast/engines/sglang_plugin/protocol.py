@@ -12,6 +12,7 @@ SOCKET_VARIABLE = "WEIGHTCAST_SGLANG_SOCKET"
 QUERY_ACTION = "weightcast_query"
 UPDATE_ACTION = "weightcast_update"
 TOOLS_ARGUMENT = "weightcast_tools"  # Of `chat_template_kwargs`. The server does not parse it.
+CHAT_ARGUMENT = "weightcast_chat"  # Likewise. It has the parts of a chat that the server rewrites.
 
 
 def add_sglang_variables(environment: dict[str, str]) -> dict[str, str]:

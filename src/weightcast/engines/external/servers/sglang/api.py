@@ -27,7 +27,7 @@ from weightcast.engines.external.servers.sglang.generate import (
 from weightcast.engines.external.servers.sglang.weights import SglangWeightControl
 from weightcast.engines.interface import PromptDetails
 from weightcast.engines.releases import check_release
-from weightcast.engines.sglang_plugin.protocol import TOOLS_ARGUMENT
+from weightcast.engines.sglang_plugin.protocol import CHAT_ARGUMENT, TOOLS_ARGUMENT
 from weightcast.errors import InvalidRequestError
 
 # It has status 500, although the request is the cause, as with a reserved template argument.
@@ -131,6 +131,11 @@ class SglangApi(ReloadableServerApi):
         if "tools" in chat:
             arguments = chat.get("chat_template_kwargs", {}) | {TOOLS_ARGUMENT: chat["tools"]}
             chat = chat | {"chat_template_kwargs": arguments}
+        user_names = [x.get("name") if x["role"] == "user" else None for x in chat["messages"]]
+        if any(user_names) or chat.get("continue_final_message") or "reasoning_effort" in chat:
+            arguments = chat.get("chat_template_kwargs", {})
+            details = {"user_names": user_names, "variable_names": list(arguments)}
+            chat = chat | {"chat_template_kwargs": arguments | {CHAT_ARGUMENT: details}}
         try:
             return await super().apply_chat_template(chat)
         except ServerError as error:
