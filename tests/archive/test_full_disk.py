@@ -1,12 +1,15 @@
 """Space that other programs take from an origin's disk costs uploads, and no stored version."""
 
 import shutil
+import zlib
 from types import SimpleNamespace
 
+import msgspec
 import pytest
 
 from tests.archive.test_retention import FakeLog, create_retention, store_upload
 from tests.support.packs import open_store
+from weightcast.archive.retention_marks import MARKS_FILE_NAME, read_marks
 from weightcast.config import MIB
 from weightcast.errors import InsufficientSpaceError
 from weightcast.log.storage import LOG_FILE_NAME
@@ -112,6 +115,32 @@ async def test_other_files_lower_no_configured_limit(tmp_path, disk, limit_bytes
         await publish_versions(log, store, retention, 20)
 
     assert set(store.packs) == set(log.update_ids)
+
+
+@pytest.mark.parametrize("format_version", [None, 1, 2], ids=["lost", "format_1", "format_2"])
+async def test_marks_without_a_reservation_drop_no_version_beside_a_copy(
+    tmp_path, disk, format_version
+):
+    log, store = FakeLog(), open_store(tmp_path)
+    await publish_versions(log, store, create_retention(log, store), 12)
+    marks = msgspec.structs.replace(
+        read_marks(store.directory),
+        peak_bytes=store.used_bytes,
+        format_version=format_version,
+        checksum=0,
+    )
+    marks = msgspec.structs.replace(marks, checksum=zlib.crc32(msgspec.json.encode(marks)))
+    (store.directory / MARKS_FILE_NAME).write_bytes(msgspec.json.encode(marks))
+    assert read_marks(store.directory).first_protected_version == (9 if format_version else 1)
+    disk.other_bytes = store.used_bytes
+
+    for _ in range(2):  # Restarts.
+        retention = create_retention(log, store := open_store(tmp_path))
+        retention.horizon.raise_to(9)
+        await retention.run_periodic_work()
+
+        assert set(store.packs) == set(log.update_ids)
+        assert store.limit_bytes == store.used_bytes + retention.get_head_size()
 
 
 async def test_lower_limit_frees_a_full_disk(tmp_path, disk):

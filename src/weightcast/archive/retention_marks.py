@@ -13,7 +13,8 @@ from weightcast.config import EVALUATION_GRACE_SECONDS, MAX_VERSION_LAG
 logger = logging.getLogger(__name__)
 
 MARKS_FILE_NAME = "retention.json"
-MARKS_FORMAT_VERSION = 2  # Format 1 has the first two fields, and no checksum.
+# Format 1 has the first two fields, and no checksum. In format 2, `peak_bytes` has no reservation.
+MARKS_FORMAT_VERSION = 3
 
 
 class RetentionMarks(msgspec.Struct, frozen=True):
@@ -29,6 +30,11 @@ class RetentionMarks(msgspec.Struct, frozen=True):
     boot_seconds: float = 0.0
     format_version: int = 1
     checksum: int = 0
+
+    @property
+    def reserved_peak_bytes(self) -> int:
+        """`peak_bytes` if that includes the space for the next upload, and otherwise 0."""
+        return self.peak_bytes if self.format_version >= 3 else 0
 
     def add_ages(self, horizon: PinHorizon, boot_id: str, now_seconds: float) -> Self:
         ages = horizon.list_head_ages(now_seconds)
@@ -56,13 +62,13 @@ class RetentionMarks(msgspec.Struct, frozen=True):
         horizon.merge_head_ages(self.head_ages, min(saved_seconds, now_seconds))
 
 
-def _add_checksum(marks: RetentionMarks) -> RetentionMarks:
-    marks = msgspec.structs.replace(marks, format_version=MARKS_FORMAT_VERSION, checksum=0)
+def _add_checksum(marks: RetentionMarks, format_version: int) -> RetentionMarks:
+    marks = msgspec.structs.replace(marks, format_version=format_version, checksum=0)
     return msgspec.structs.replace(marks, checksum=zlib.crc32(msgspec.json.encode(marks)))
 
 
 def encode_marks(marks: RetentionMarks) -> bytes:
-    return msgspec.json.encode(_add_checksum(marks))
+    return msgspec.json.encode(_add_checksum(marks, MARKS_FORMAT_VERSION))
 
 
 def decode_marks(content: bytes) -> RetentionMarks:
@@ -73,7 +79,8 @@ def decode_marks(content: bytes) -> RetentionMarks:
         return RetentionMarks()
     if marks.format_version == 1:
         return RetentionMarks(marks.cluster_id, marks.first_protected_version)
-    return marks if marks == _add_checksum(marks) else RetentionMarks()
+    format_version = min(marks.format_version, MARKS_FORMAT_VERSION)
+    return marks if marks == _add_checksum(marks, format_version) else RetentionMarks()
 
 
 def read_marks(directory: Path) -> RetentionMarks:

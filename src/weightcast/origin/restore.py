@@ -176,7 +176,9 @@ async def _restore_log(
         if marks.cluster_id == settings.cluster_id and marks.matches_log(head.version):
             # Without it, every version of a full archive would be protected again.
             marks = RetentionMarks(
-                restored.cluster_id, marks.first_protected_version, peak_bytes=marks.peak_bytes
+                restored.cluster_id,
+                marks.first_protected_version,
+                peak_bytes=marks.reserved_peak_bytes,
             )
             write_marks(archive_directory, marks)
         entry = create_restore_entry(head, target, restored.restored_version, restored.cluster_id)

@@ -4,6 +4,7 @@ import logging
 from collections.abc import Callable, Collection, Iterable
 
 from weightcast.archive.retention import find_required_packs, select_packs_to_drop
+from weightcast.archive.retention_marks import RetentionMarks
 from weightcast.archive.store import ArchiveStore
 from weightcast.log.entry import LogEntry, get_version
 from weightcast.origin.content.pins.horizon_tracker import HorizonTracker
@@ -34,6 +35,7 @@ class ArchiveRetention:
         self._get_upload_ids = get_upload_ids
         self._versions: dict[str, int] = {}  # By update ID. It caches those of stored packs.
         self._indexed_version = 0
+        self._has_restored_peak = False
         # Entries above the head that a proposer has offered, and the boot time of the last offer.
         # The log's own list of accepted entries lacks those that were refused.
         self._proposed: dict[str, tuple[LogEntry, float]] = {}
@@ -180,8 +182,8 @@ class ArchiveRetention:
         settings, store = self._log.live_settings, self._store
         if settings is None or not self._log.is_active:
             return
-        if marks := await self._tracker.load_marks(settings.cluster_id):
-            store.restore_peak(marks.peak_bytes)
+        if not self._has_restored_peak:
+            self._restore_peak(await self._tracker.load_marks(settings.cluster_id))
         self._tracker.update_horizon()
         expiry_seconds = get_boot_seconds() - settings.max_pin_seconds
         expired = [
@@ -196,6 +198,14 @@ class ArchiveRetention:
             self.first_fitting_version = 1
         await self.reserve_upload_space()
         await self._tracker.save_marks(settings.cluster_id, store.peak_bytes)
+
+    def _restore_peak(self, marks: RetentionMarks | None) -> None:
+        """Without a saved reservation, the archive keeps its space for one upload."""
+        store, self._has_restored_peak = self._store, True
+        if marks:
+            store.restore_peak(marks.peak_bytes)
+        if not (marks and marks.reserved_peak_bytes) and store.space.first_store is store:
+            store.restore_peak(store.space.used_bytes + self.get_head_size())
 
     async def reserve_upload_space(self) -> None:
         """An unnamed pack becomes the next version, or yields to the next upload."""
