@@ -108,7 +108,8 @@ class ObjectReader:
         return contextlib.nullcontext()
 
     async def read_manifest(self, update_id: str) -> Manifest:
-        return (await self._open_pack(update_id)).manifest
+        open_pack = partial(self._open_pack, update_id)
+        return (await self._read_current_chain(update_id, open_pack)).manifest
 
     async def read_table(self, manifest: Manifest, digests: UploadDigests) -> ChunkTable:
         await self._open_pack(update_id := manifest.update_id)
@@ -168,7 +169,10 @@ class ObjectReader:
         with contextlib.suppress(VersionUnavailableError):
             return await self.read_chunks(ContentStore(data, base), entry.digests, on_progress)
         # The base or the network may have been at fault.
-        await self.read_chunks(ContentStore(data), entry.digests, on_progress)
+        await self._read_current_chain(
+            entry.update_id,
+            lambda: self.read_chunks(ContentStore(data), entry.digests, on_progress),
+        )
 
     async def read_chunks(
         self,
@@ -208,6 +212,23 @@ class ObjectReader:
 
         with _convert_corruption(manifest.update_id):
             await run_all(copy_chunks() for _ in range(MAX_REBUILD_COUNT))
+
+    async def _read_current_chain(
+        self, update_id: str, read: Callable[[], Awaitable[ResultT]]
+    ) -> ResultT:
+        """Repeat `read` for each new full copy in the chain, whose bases the origins may remove."""
+        catalog = self._catalog
+        known_names = {name for name in catalog.stored_packs if name.is_full_copy}
+        while True:
+            try:
+                return await read()
+            except VersionUnavailableError:
+                self._names, _ = await catalog.list_indexes()
+                await catalog.load_chain(update_id, self._names)
+                copy_names = {name for name in catalog.stored_packs if name.is_full_copy}
+                if copy_names <= known_names:
+                    raise
+                known_names |= copy_names
 
     async def _open_pack(self, update_id: str) -> PackSource:
         catalog = self._catalog
