@@ -15,7 +15,7 @@ from weightcast.replica.link import DEFAULT_HOST_TIMEOUT_SECONDS, LeaderState
 from weightcast.replica.member import Member, Membership, OpenPartition
 from weightcast.system.runtime import wait_for_event
 from weightcast.system.tasks import call_on_loop, cancel_tasks, start_task
-from weightcast.versions.archive_link import pin_archived_version
+from weightcast.versions.archive_link import ArchiveLinks
 from weightcast.versions.link import REPORT_INTERVAL_SECONDS, EngineLoad, WorkerReport
 from weightcast.versions.local import LocalVersions
 from weightcast.versions.pin import VersionPin
@@ -47,6 +47,7 @@ class GroupVersions(LocalVersions):
         self._host_timeout_seconds = host_timeout_seconds
         self._listen_address = ""  # A worker has its address in its state instead.
         super().__init__(agent_directory)
+        self._archive_links = ArchiveLinks(self._directory)
         loop = asyncio.get_running_loop()
         self.add_change_callback(lambda: call_on_loop(loop, self._has_changed.set))
 
@@ -172,7 +173,7 @@ class GroupVersions(LocalVersions):
         """Return the function that releases the pin, or raise RequestRefusedError."""
         if version >= self.read_admission_record().lease_version:  # Its age protects it.
             return lambda: None
-        return await pin_archived_version(self._directory, version)
+        return await self._archive_links.pin_version(version)
 
     def check_not_member(self) -> None:
         if (record := self.read_admission_record()).partition.index:
