@@ -6,3 +6,4 @@
 - **Fix:** the exemption needs a published module that mentions PEFT or its layers.
 - **Left:** a model whose code is in another repository stays exempt, because the publisher cannot read it.
 - **Test:** `test_layers_that_add_adapter_injects_are_refused_unless_the_model_has_code`.
+- **Regression:** a tester of this fix found that a local tokenizer module made the check refuse a model whose code is in another repository. Fixed.

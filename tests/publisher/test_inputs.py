@@ -450,6 +450,8 @@ def test_layers_that_add_adapter_injects_are_refused_unless_the_model_has_code(t
     (tmp_path / "modeling.py").write_text("q_lora_rank = 8")
     with pytest.raises(InvalidWeightsError, match=r"base_layer\.weight.*merged model"):
         take_snapshot(weights, tmp_path)
+    (tmp_path / "config.json").write_text('{"auto_map": {"AutoModel": "a/b--modeling.Model"}}')
+    assert "model.safetensors" in take_snapshot(weights, tmp_path)
 
 
 @pytest.mark.parametrize("other_name", ["policy/model.safetensors", "rollouts.pt"])

@@ -149,11 +149,11 @@ def _may_create_peft_layers(files: Mapping[str, SourceFile]) -> bool:
     """Return whether the model's own code may, as Phi-4-multimodal's does."""
     if CONFIGURATION_NAME not in files:
         return False
-    if "auto_map" not in read_configuration(files[CONFIGURATION_NAME]):
+    if (auto_map := read_configuration(files[CONFIGURATION_NAME]).get("auto_map")) is None:
         return False
     modules = [file for name, file in files.items() if name.endswith(".py")]
-    # Without modules, the code is in another repository.
-    return not modules or any(_PEFT_CODE.search(read_segment(m, MAX_HEADER_SIZE)) for m in modules)
+    is_elsewhere = not modules or "--" in str(auto_map)  # As in REPOSITORY--modeling.Class.
+    return is_elsewhere or any(_PEFT_CODE.search(read_segment(m, MAX_HEADER_SIZE)) for m in modules)
 
 
 def _check_tensor_names(source: Source) -> None:
