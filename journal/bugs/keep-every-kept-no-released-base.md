@@ -6,3 +6,4 @@
 - **Fix:** the command tags those bases before and after its change, as `tag` does. It skips a base that is already dropped or revoked.
 - **Cost:** a few round trips for each base. If the bases exceed the limit on tags, the setting is refused.
 - **Test:** `test_keep_every_tags_the_released_bases_of_the_versions_that_it_keeps`.
+- **Regression:** a tester of this fix found that a refusal at the limit on tags left the added tags in place. They are now removed.

@@ -131,7 +131,9 @@ def test_a_base_is_released_once_no_usable_version_names_it(cluster, tmp_path):
         weightcast.roll_back_to(2, model="math")
 
 
-def test_keep_every_tags_the_released_bases_of_the_versions_that_it_keeps(cluster, tmp_path):
+def test_keep_every_tags_the_released_bases_of_the_versions_that_it_keeps(
+    cluster, tmp_path, monkeypatch
+):
     run = AdapterRun(tmp_path)
     for version in range(1, 7):
         run.publish_base()
@@ -139,6 +141,10 @@ def test_keep_every_tags_the_released_bases_of_the_versions_that_it_keeps(cluste
     for name in weightcast.list_tags():
         weightcast.remove_tag(name)
     weightcast.revoke_version(4)
+    with monkeypatch.context() as patch, pytest.raises(weightcast.LimitExceededError):
+        patch.setattr("weightcast.log.registry.MAX_TAG_COUNT", 1)
+        weightcast.update_settings(keep_every=2, model="math")
+    assert not weightcast.list_tags()
     weightcast.update_settings(keep_every=2, model="math")
     assert weightcast.list_tags() == {"adapter.math.2": 2, "adapter.math.6": 6}
 

@@ -8,7 +8,12 @@ from msgspec.structs import replace
 
 from weightcast.archive.messages import ArchiveState, ReadArchiveState
 from weightcast.config import ClusterConfig
-from weightcast.errors import PublishOutcomeUnknownError, VersionUnavailableError, WeightcastError
+from weightcast.errors import (
+    LimitExceededError,
+    PublishOutcomeUnknownError,
+    VersionUnavailableError,
+    WeightcastError,
+)
 from weightcast.format.version_key import VersionReference
 from weightcast.log.client import LogClient
 from weightcast.log.driver import run_operation
@@ -62,9 +67,12 @@ async def confirm_base(
 
 
 async def tag_kept_bases(
-    origins: OriginConnections, keep_every: int, timeout_seconds: float
+    origins: OriginConnections, keep_every: int, timeout_seconds: float, *, is_set: bool
 ) -> None:
-    """Call it before and after setting `keep_every`. It changes nothing unless on an adapter."""
+    """Call it before and after setting `keep_every`. It changes nothing unless on an adapter.
+
+    Unless `is_set`, it removes the tags that it has added before it raises LimitExceededError.
+    """
     log, config = LogClient(origins), origins.config
     head = await log.read_head(timeout_seconds=timeout_seconds)
     if head is None or head.base is None:
@@ -76,11 +84,26 @@ async def tag_kept_bases(
         if entry.base and entry.version % keep_every == 0 and entry.version not in revoked_versions
     }
     async with OriginConnections(config.select_model(head.base.model), Role.PUBLISH) as others:
-        registry = await LogClient(others).read_registry(timeout_seconds=timeout_seconds)
-    for base in bases:
-        if (format_base_tag(config.model, base.version), base.version) not in registry.tags:
-            with contextlib.suppress(VersionUnavailableError):  # It is dropped or revoked.
-                await tag_base(config, base, timeout_seconds)
+        base_log = LogClient(others)
+        tags = dict((await base_log.read_registry(timeout_seconds=timeout_seconds)).tags)
+        untagged_bases = {
+            name: base
+            for base in bases
+            if tags.get(name := format_base_tag(config.model, base.version)) != base.version
+        }
+
+        def remove_added_tags(registry: Registry) -> Registry:
+            remaining = (item for item in registry.tags if item[0] not in untagged_bases)
+            return replace(registry, tags=tuple(remaining))
+
+        try:
+            for base in untagged_bases.values():
+                with contextlib.suppress(VersionUnavailableError):  # It is dropped or revoked.
+                    await tag_base(config, base, timeout_seconds)
+        except LimitExceededError:
+            if not is_set:
+                await base_log.update_registry(remove_added_tags, timeout_seconds)
+            raise
 
 
 @contextlib.contextmanager

@@ -84,10 +84,10 @@ async def commit_settings(
         log = LogClient(origins)
         settings = await log.read_settings(timeout_seconds=timeout_seconds)
         if keep_every:
-            await tag_kept_bases(origins, keep_every, timeout_seconds)
+            await tag_kept_bases(origins, keep_every, timeout_seconds, is_set=False)
         registry = await log.update_registry(change_settings, timeout_seconds)
         if keep_every:
-            await tag_kept_bases(origins, keep_every, timeout_seconds)
+            await tag_kept_bases(origins, keep_every, timeout_seconds, is_set=True)
     return registry.apply_settings(settings)
 
 
