@@ -1,4 +1,4 @@
-"""An origin that has refused an upload is asked again only if the majority needs it."""
+"""An origin that has refused an upload is asked again until the outcome is decided."""
 
 import asyncio
 from types import SimpleNamespace
@@ -14,7 +14,7 @@ from weightcast.publisher import origin_upload
 FULL_DISK_ERROR = InsufficientSpaceError("the disk is full")
 
 
-def create_origin(address: str, errors, is_connected: bool = True):
+def create_origin(address: str, errors):
     """It raises each of `errors` once, and then stores the upload."""
     errors = iter(errors)
 
@@ -22,9 +22,8 @@ def create_origin(address: str, errors, is_connected: bool = True):
         if isinstance(message, BeginUpload) and (error := next(errors, None)):
             raise error
 
-    connection = is_connected or None
     return SimpleNamespace(
-        address=address, call=AsyncMock(side_effect=call), connection=connection, last_error=""
+        address=address, call=AsyncMock(side_effect=call), connection=True, last_error=""
     )
 
 
@@ -41,37 +40,25 @@ async def upload_to_origins(*items) -> None:
         await upload.close()
 
 
-async def test_refusing_origin_completes_the_majority_while_another_is_down():
-    errors = iter(lambda: ConnectionFailedError("refused"), None)
-    await upload_to_origins(
-        create_origin("dead", errors, is_connected=False),
-        create_origin("recovering", [FULL_DISK_ERROR]),
-        create_origin("healthy", []),
-    )
-
-
-async def test_refusing_origin_is_not_asked_again_while_the_others_suffice(monkeypatch):
+@pytest.mark.parametrize("is_hung", [False, True])
+async def test_refusing_origin_completes_the_majority_while_another_is_down(monkeypatch, is_hung):
     async def wait_for_event(event, timeout_seconds):
-        wait_counts[event.is_set()] += 1
-        await asyncio.sleep(0)
+        if timeout_seconds >= 60:
+            return await asyncio.wait_for(event.wait(), timeout_seconds)
+        delays.extend([] if event.is_set() else [timeout_seconds])
         return event.is_set()
 
-    async def store_after_ten_waits(*_, **__):
-        while wait_counts[False] < 10:
-            await asyncio.sleep(0)
-
-    async def wait_until_durable(upload, *_):
-        return await upload._is_decided.wait()
-
-    wait_counts = {False: 0, True: 0}
+    delays = []
     monkeypatch.setattr(origin_upload, "wait_for_event", wait_for_event)
-    monkeypatch.setattr(origin_upload.OriginUpload, "wait_until_durable", wait_until_durable)
-    full, slow = create_origin("full", [FULL_DISK_ERROR]), create_origin("slow", [])
-    slow.call = store_after_ten_waits
+    absent = create_origin("absent", iter(lambda: ConnectionFailedError("refused"), None))
+    if is_hung:
+        absent.call = lambda *_, **__: asyncio.Event().wait()
 
-    await upload_to_origins(full, slow, create_origin("healthy", []))
+    await upload_to_origins(
+        absent, create_origin("recovering", [FULL_DISK_ERROR] * 3), create_origin("healthy", [])
+    )
 
-    assert full.call.call_count == 1
+    assert delays == [1.0, 2.0, 4.0]
 
 
 async def test_refusals_of_a_majority_end_the_upload():

@@ -24,6 +24,7 @@ from weightcast.transport.connection import Empty
 from weightcast.transport.persistent import OriginConnections, PersistentConnection
 
 RETRY_DELAY_SECONDS = 0.1
+FIRST_REFUSAL_DELAY_SECONDS = 1.0
 # The encoders wait for the origins, so a failed or forgotten upload never gets its digests.
 CHECK_INTERVAL_SECONDS = 0.5
 _TRANSIENT_ERRORS = (
@@ -123,6 +124,7 @@ class OriginUpload:
     async def _store_on_origin(
         self, origin: PersistentConnection, epoch: int, request: PublishRequest
     ) -> None:
+        refusal_delay_seconds = FIRST_REFUSAL_DELAY_SECONDS
         while request.remaining_seconds:
             try:
                 await self._send_messages(origin, epoch, request)
@@ -132,8 +134,10 @@ class OriginUpload:
                 is_transient = isinstance(error, _TRANSIENT_ERRORS)
                 if not is_transient or isinstance(error, AuthenticationError):
                     self._record_refusal(origin, error)
-                    if not await self._wait_until_retry_is_needed():
+                    # The majority may need it. The delay doubles, because a retry takes bandwidth.
+                    if await wait_for_event(self._is_decided, refusal_delay_seconds):
                         return
+                    refusal_delay_seconds *= 2
                 await asyncio.sleep(RETRY_DELAY_SECONDS)
             else:
                 del self._causes[origin.address]
@@ -153,18 +157,6 @@ class OriginUpload:
             await origin.call(check, Empty, timeout_seconds=request.remaining_seconds)
         finish_message = FinishUpload(self._manifest.update_id, self._digests)
         await origin.call(finish_message, Empty, timeout_seconds=request.remaining_seconds)
-
-    async def _wait_until_retry_is_needed(self) -> bool:
-        """Wait until no majority is possible without a refusing origin. False once decided."""
-        while not await wait_for_event(self._is_decided, CHECK_INTERVAL_SECONDS):
-            unusable_addresses = self._refusing_addresses.union(
-                origin.address
-                for origin in self._origins
-                if origin.connection is None and origin.address in self._causes
-            )
-            if len(self._origins) - len(unusable_addresses) < self._origins.config.majority_count:
-                return True
-        return False
 
     def _record_refusal(self, origin: PersistentConnection, error: WeightcastError) -> None:
         self._refusing_addresses.add(origin.address)
