@@ -23,5 +23,8 @@ def test_exit_status_reports_the_operation(start_cluster, tmp_path):
         assert run_command("audit", closed_pipe, closed_pipe).returncode == 0
         result = run_command("publish", full_file)
         assert result.returncode == 0 and "published version 2" in result.stderr, result
+        commands |= {"config": ["config", "set", "keep_every", "3"], "init": ["init"]}
+        for name in ("config", "init", "fetch"):
+            assert (result := run_command(name, full_file)).returncode == 0, result
         result = run_command("versions", full_file)  # Its output is its only effect.
         assert result.returncode == 1 and "No space left" in result.stderr, result

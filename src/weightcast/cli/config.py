@@ -6,6 +6,7 @@ from typing import Annotated, Any
 import typer
 
 from weightcast.cli.options import JsonOption, MajorityTimeoutOption, ModelOption, OriginsOption
+from weightcast.cli.output import print_result
 from weightcast.config import DEFAULT_MODEL
 from weightcast.errors import ConfigurationError
 
@@ -64,6 +65,8 @@ def run_set(
     settings = update_settings(
         **change, model=model, timeout_seconds=timeout_seconds, origins=origins
     )
-    print(f"{key}={_format_value(settings[key])}")
+    print_result(f"{key}={_format_value(settings[key])}")
     if key == "max_pin_seconds" and (seconds := settings["enforced_pin_seconds"]) > settings[key]:
-        print(f"It is enforced in {seconds:g} s, when the pins under the earlier limit have ended.")
+        print_result(
+            f"It is enforced in {seconds:g} s, when the pins under the earlier limit have ended."
+        )

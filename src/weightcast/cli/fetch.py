@@ -14,6 +14,7 @@ from weightcast.cli.options import (
     VersionArgument,
     parse_version,
 )
+from weightcast.cli.output import print_result
 from weightcast.cli.progress import run_with_progress
 from weightcast.config import DEFAULT_MODEL
 
@@ -48,9 +49,9 @@ def run_fetch(
     )
     if json_output:
         files = [file.name for file in manifest.files]
-        print(json.dumps({"version": entry.version, "digest": entry.digest, "files": files}))
+        print_result(json.dumps({"version": entry.version, "digest": entry.digest, "files": files}))
     else:
-        print(
+        print_result(
             f"fetched version {entry.version} ({manifest.total_size:,} bytes), "
             f"digest {entry.digest}"
         )

@@ -18,6 +18,7 @@ from weightcast.cli.options import (
     PreviousClusterStoppedOption,
     parse_head_versions,
 )
+from weightcast.cli.output import print_result
 from weightcast.config import DEFAULT_MIN_LEASE_SECONDS, ClusterConfig, load_config
 from weightcast.errors import ConfigurationError
 
@@ -152,7 +153,7 @@ def run_init(
         )
     pin_seconds = uvloop.run(_read_pin_seconds(config, settings, timeout_seconds))
     outcome = "Initialized" if is_new else "Already initialized"
-    print(
+    print_result(
         f"{'Restored' if is_restored else outcome}: "
         f"cluster_id={settings.cluster_id} origin_count={settings.origin_count} "
         f"lease_seconds={settings.lease_seconds:g} max_pin_seconds={pin_seconds:g} "

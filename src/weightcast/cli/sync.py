@@ -5,6 +5,7 @@ from typing import Annotated
 import typer
 
 from weightcast.cli.options import OriginsOption
+from weightcast.cli.output import print_result
 from weightcast.config import load_config
 from weightcast.errors import ConfigurationError
 
@@ -30,4 +31,4 @@ def run_sync(
     index = config.origins.index(address)
     for model, version in uvloop.run(sync_origin(config, index, timeout_seconds)).items():
         if version:
-            print(f"{address} has stored model {model} up to version {version}")
+            print_result(f"{address} has stored model {model} up to version {version}")
