@@ -23,9 +23,9 @@ def disk(tmp_path, monkeypatch):
         pack_bytes = sum(file.stat().st_size for file in tmp_path.glob("*/*.pack"))
         other_bytes = disk.log_bytes + disk.other_bytes
         used_bytes = DISK_BYTES if disk.is_full else pack_bytes + other_bytes
-        return DISK_BYTES, used_bytes, DISK_BYTES - used_bytes
+        return disk.total_bytes, used_bytes, disk.total_bytes - used_bytes
 
-    disk = SimpleNamespace(is_full=False, log_bytes=0, other_bytes=0)
+    disk = SimpleNamespace(is_full=False, log_bytes=0, other_bytes=0, total_bytes=DISK_BYTES)
     monkeypatch.setattr(shutil, "disk_usage", get_disk_usage)
     return disk
 
@@ -141,6 +141,18 @@ async def test_marks_without_a_reservation_drop_no_version_beside_a_copy(
 
         assert set(store.packs) == set(log.update_ids)
         assert store.limit_bytes == store.used_bytes + retention.get_head_size()
+
+
+async def test_archive_that_fills_a_smaller_disk_frees_space(tmp_path, disk):
+    log, store = FakeLog(), open_store(tmp_path)
+    await publish_versions(log, store, create_retention(log, store), 10)
+    disk.total_bytes = store.used_bytes + MIB // 2
+    retention = create_retention(log, store := open_store(tmp_path))
+
+    await retention.run_periodic_work()
+    await publish_versions(log, store, retention, 1)
+
+    assert log.update_ids[-1] in store.packs
 
 
 async def test_lower_limit_frees_a_full_disk(tmp_path, disk):

@@ -101,7 +101,9 @@ class ArchiveSpace:
         """
         has_default_limit = self.configured_limit_bytes is None
         is_alone = self.sharing_origin_count == 1
-        return has_default_limit and is_alone and self._free_bytes < required_bytes
+        is_within_limit = self.used_bytes <= self._max_peak_bytes  # Not after a move to less space.
+        is_full = self._free_bytes < required_bytes
+        return has_default_limit and is_alone and is_within_limit and is_full
 
     def count_history_bytes(self, excluded_store: _Store) -> int:
         """Return the most that `free_other_stores` could free for `excluded_store`."""

@@ -271,9 +271,11 @@ class ObjectRetention:
         if disk_usage is not None:
             total_bytes, _, free_bytes = disk_usage
             peak_bytes = used_bytes + version_size  # Even if other programs have taken the space.
-            if self._peak_bytes is not None:  # Protected versions must not raise the limit.
+            if self._peak_bytes is None:  # Protected versions must not raise the limit.
+                peak_bytes = min(peak_bytes, total_bytes // 2)
+            else:
                 peak_bytes = max(self._peak_bytes, min(peak_bytes, self._limit_bytes))
-            self._peak_bytes = peak_bytes = min(peak_bytes, total_bytes // 2)
+            self._peak_bytes = peak_bytes
             limit_bytes = min(limit_bytes, max(peak_bytes, (used_bytes + free_bytes) // 2, 1))
         self._limit_bytes = limit_bytes
 
