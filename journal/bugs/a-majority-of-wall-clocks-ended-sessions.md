@@ -11,5 +11,5 @@
 - **Rejected:** counting only measured time. Every reboot of a majority would then extend sessions by its outage, although all clocks are right.
 - **Cost:** after a majority reboots, a clock that has lost time, but not gone backward, extends sessions by at most that loss and the outage. A majority used to outvote it. It revives no session that a running origin saw expire.
   Sessions can still end early if no clock is right. An origin writes once per expiry, and once after a reboot. Three messages and the file have new fields with defaults.
-- **Replaced tests:** `test_clock_that_is_behind_revives_no_session_after_a_reboot_of_every_origin` modelled the outage by empty disks, and now has a real one. The test of the vote is gone with the vote.
+- **Replaced tests:** `test_clock_that_went_backward_revives_no_session_after_a_reboot_of_every_origin` modelled the outage by empty disks, and now has a real one. The test of the vote is gone with the vote.
 - **Tests:** `tests/fleet/test_session_reboot.py`, above all `test_one_right_clock_dates_sessions_although_a_majority_stays_ahead` and `test_clock_that_was_wrong_before_a_reboot_dates_no_session_with_two_copies`.

@@ -7,4 +7,4 @@
 - **Rejected:** shifting the dates by the clock's error. A clock that was equally wrong before the reboot has dated them correctly.
 - **Cost:** such an origin uses up the tolerance for lost disks, for the sessions that had not reached every origin. `SessionClock` has one more field, with a default. Sessions can return 0.5 s later after a reboot.
 - **Open:** a clock that was wrong before the reboot, and is right after it. With two copies, nothing on the disks shows which is wrong.
-- **Tests:** `test_one_wrong_clock_does_not_date_a_session_with_two_copies`, `test_clock_that_is_behind_revives_no_session_after_a_reboot_of_every_origin`, `test_only_a_majority_that_agrees_outvotes_a_clock`.
+- **Tests:** `test_one_wrong_clock_does_not_date_a_session_with_two_copies`, `test_clock_that_went_backward_revives_no_session_after_a_reboot_of_every_origin`, `test_only_a_majority_that_agrees_outvotes_a_clock`.

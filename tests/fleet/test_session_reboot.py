@@ -181,7 +181,7 @@ async def test_one_wrong_clock_does_not_date_a_session_with_two_copies(
             assert await origin.read_session("a") == (expected_age, False)
 
 
-async def test_clock_that_is_behind_revives_no_session_after_a_reboot_of_every_origin(tmp_path):
+async def test_clock_that_went_backward_revives_no_session_after_a_reboot_of_every_origin(tmp_path):
     """The session has expired in the outage."""
     await store_sessions(tmp_path, [[create_block("a")], [], []], [0] * 3)
     assert await read_after_reboot(tmp_path, [-(10**6), 10**6, 10**6]) == [None] * 3

@@ -284,3 +284,24 @@ async def test_abort_that_another_groups_rollout_catches_drops_the_group_that_it
     is_requested, is_served = asyncio.Event(), asyncio.Event()
     results = await asyncio.gather(loop.run_group(0, serve_turn), loop.run_group(1, request_turn))
     assert results == [[], []]
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="an abort that is raised counts for its own group"
+)
+async def test_abort_that_another_groups_rollout_raises_drops_the_group_that_it_serves(loop):
+    async def serve_turn():
+        await is_requested.wait()
+        try:
+            await loop.generate_one_turn(ABORTED_PROMPT)
+        finally:
+            is_served.set()
+
+    async def request_turn():
+        is_requested.set()
+        await is_served.wait()
+        return []
+
+    is_requested, is_served = asyncio.Event(), asyncio.Event()
+    results = await asyncio.gather(loop.run_group(0, serve_turn), loop.run_group(1, request_turn))
+    assert results == [[], []]

@@ -1,9 +1,10 @@
-"""Open bugs that follow from damage or copies. docs/known-issues.md lists them."""
+"""Open bugs that follow from damage, copies or clocks. docs/known-issues.md lists them."""
 
 import contextlib
 import shutil
 
 import weightcast
+from tests.fleet.test_session_reboot import create_block, read_after_reboot, store_sessions
 from tests.known_issues.test_origin_issues import mark_open_bug
 from tests.known_issues.test_partition_issues import assert_no_violation
 from tests.operations.test_restore import SHORT_LEASE, publish_value
@@ -57,3 +58,9 @@ def test_backup_that_overwrites_the_files_in_place_reuses_no_number(start_cluste
 @mark_open_bug("an original that cannot read the storage looks like one that has crashed")
 def test_hosts_of_an_original_without_its_storage_stop_beside_a_copy():
     assert_no_violation("storage_original_keeps_hosts", "storage_running_original", "P5")
+
+
+@mark_open_bug("two clocks that are ahead after a short outage leave the same state")
+async def test_stopped_clock_revives_no_session_after_a_reboot_of_every_origin(tmp_path):
+    await store_sessions(tmp_path, [[create_block("a")]] * 3, [0] * 3)
+    assert await read_after_reboot(tmp_path, [0, 10**6, 10**6]) == [None] * 3
