@@ -9,6 +9,8 @@ import math
 import os
 import secrets
 import shutil
+import sqlite3
+import struct
 from collections.abc import Collection, Iterable, Iterator, Mapping
 from pathlib import Path
 from typing import NamedTuple
@@ -41,6 +43,13 @@ from weightcast.system.directories import LOCK_FILE, lock_directory, sync_direct
 STAGING_DIRECTORY_NAME = "restore.partial"
 _DIRECTORY_NAMES = ARCHIVE_DIRECTORY_NAME, MODELS_DIRECTORY_NAME
 _IGNORED_NAMES = {LOCK_FILE, "lost+found"}
+# Of SQLite's write-ahead log. A frame's page count is 0 unless it commits a transaction.
+_WAL_HEADER = struct.Struct(">16x8s8x")  # The salt.
+_WAL_FRAME_HEADER = struct.Struct(">4xI8s8x")  # The database's page count, and the salt.
+_LOST_LOG_REMEDY = (
+    "Restore from another origin's directory, or pass --drop-damaged-versions to give up its "
+    "latest versions, tags and revocations"
+)
 
 
 class RestoreResult(NamedTuple):
@@ -62,7 +71,8 @@ async def restore_backup(
 ) -> RestoreResult:
     """Serve one version of each model as `next_version`: that in `head_versions`, or its newest.
 
-    Without `may_drop_versions`, it refuses to lose a tagged version, or a damaged earlier one.
+    Without `may_drop_versions`, it refuses to lose a protected version, a damaged earlier one, or
+    the end of a log.
     `has_only_default_model` declares that no named model was created after the backup either.
     """
     source, target_directory = backup_directory.resolve(), data_directory.resolve()
@@ -72,7 +82,7 @@ async def restore_backup(
     with (
         _stage_directory(data_directory) as staging_directory,
         _lock_backup(backup_directory),
-        _copy_log(backup_directory, staging_directory) as (log, settings),
+        _copy_log(backup_directory, staging_directory, may_drop_versions) as (log, settings),
     ):
         _check_archive_is_on_disk(settings)
         names = [name for name in log.acceptor.models if name not in omitted_models]
@@ -106,7 +116,10 @@ async def restore_backup(
             directories[1].parent.mkdir(mode=0o700, exist_ok=True)
             directories[1].mkdir(mode=0o700)
             try:
-                with _copy_log(*directories) as (model_log, model_settings):
+                with _copy_log(directories[0], directories[1], may_drop_versions) as (
+                    model_log,
+                    model_settings,
+                ):
                     if model_settings.cluster_id != derive_cluster_id(settings.cluster_id, name):
                         raise ConfigurationError(f"{directories[0]} belongs to another cluster")
                     await restore_model(name, model_log, model_settings)
@@ -133,15 +146,38 @@ async def restore_backup(
 
 
 @contextlib.contextmanager
-def _copy_log(source: Path, directory: Path) -> Iterator[tuple[LogStorage, ClusterSettings]]:
+def _copy_log(
+    source: Path, directory: Path, may_drop_versions: bool
+) -> Iterator[tuple[LogStorage, ClusterSettings]]:
     if not (source / LOG_FILE_NAME).is_file():
         raise ConfigurationError(f"{source} is no backup: it has no {LOG_FILE_NAME}")
     log_paths = [source / f"{LOG_FILE_NAME}{suffix}" for suffix in ("", "-wal")]
     _copy_files(filter(Path.exists, log_paths), directory)
+    if not may_drop_versions and _has_lost_transactions(directory / LOG_FILE_NAME, log_paths[1]):
+        raise VersionUnavailableError(f"{log_paths[1]} is damaged. {_LOST_LOG_REMEDY}")
     with contextlib.closing(LogStorage(directory)) as log:
         if log.acceptor.settings is None:
             raise ConfigurationError(f"the log in {source} is corrupt or was never initialized")
         yield log, log.acceptor.settings
+
+
+def _has_lost_transactions(copy_path: Path, wal_path: Path) -> bool:
+    """SQLite ignores all frames after an invalid one. A crash tears at most one transaction."""
+    if not wal_path.exists():
+        return False
+    try:
+        with contextlib.closing(sqlite3.connect(copy_path)) as database:
+            database.execute("PRAGMA locking_mode = EXCLUSIVE")
+            (page_size,) = database.execute("PRAGMA page_size").fetchone()
+            _, valid_frame_count, _ = database.execute("PRAGMA wal_checkpoint").fetchone()
+    except (sqlite3.Error, UnicodeDecodeError):
+        return False  # LogStorage reports the cause.
+    content, frame_size = wal_path.read_bytes(), _WAL_FRAME_HEADER.size + page_size
+    start_offset = _WAL_HEADER.size + max(0, valid_frame_count) * frame_size
+    offsets = range(start_offset, len(content) - frame_size + 1, frame_size)
+    frames = (_WAL_FRAME_HEADER.unpack_from(content, offset) for offset in offsets)
+    commit_salts = [salt for page_count, salt in frames if page_count]
+    return bool(commit_salts) and commit_salts.count(_WAL_HEADER.unpack_from(content)[0]) > 1
 
 
 async def _restore_log(
@@ -161,6 +197,15 @@ async def _restore_log(
     check_next_version(restored.min_next_version, max(highest_version, skipped_version))
     if not log.entries and head_version is not None:
         raise VersionUnavailableError(f"the backup has no version {head_version}")
+    marks = read_marks(source / ARCHIVE_DIRECTORY_NAME)
+    has_own_marks = bool(
+        log.acceptor.settings and marks.cluster_id == log.acceptor.settings.cluster_id
+    )
+    if has_own_marks and marks.head_version > highest_version and not may_drop_versions:
+        raise VersionUnavailableError(
+            f"the log in {source} ends at version {highest_version}, but its origin had version "
+            f"{marks.head_version}. {_LOST_LOG_REMEDY}"
+        )
     archive_directory = directory / ARCHIVE_DIRECTORY_NAME
     _copy_archive(source / ARCHIVE_DIRECTORY_NAME, archive_directory)
     if log.entries and (settings := log.acceptor.settings):
@@ -170,10 +215,13 @@ async def _restore_log(
         with store.executor:
             await _remove_corrupt_packs(store)
             target = await _select_head(log, store, head_version, model)
+        has_valid_marks = has_own_marks and marks.matches_log(head.version)
         if not may_drop_versions:
-            _check_no_version_is_lost(log, store, copied_ids, target.version)
-        marks = read_marks(source / ARCHIVE_DIRECTORY_NAME)
-        if marks.cluster_id == settings.cluster_id and marks.matches_log(head.version):
+            first_protected_version = marks.first_protected_version if has_valid_marks else math.inf
+            _check_no_version_is_lost(
+                log, settings, store, copied_ids, first_protected_version, target.version
+            )
+        if has_valid_marks:
             # Without it, every version of a full archive would be protected again.
             marks = RetentionMarks(
                 restored.cluster_id,
@@ -318,16 +366,40 @@ def _tag_base(log: LogStorage, directory: Path, adapter: str, base: VersionRefer
 
 
 def _check_no_version_is_lost(
-    log: LogStorage, store: ArchiveStore, copied_ids: Collection[str], head_version: int
+    log: LogStorage,
+    settings: ClusterSettings,
+    store: ArchiveStore,
+    copied_ids: Collection[str],
+    first_protected_version: float,
+    head_version: int,
 ) -> None:
     """Another origin may have these versions intact. `--head-version` gives up the later ones."""
-    tagged_versions = {version for _, version in log.acceptor.registry.latest.registry.tags}
+    registry = log.acceptor.registry.latest.registry
+    tagged_versions = {version for _, version in registry.tags}
+    # The archive may have dropped a multiple of a later value before it was set.
+    keep_every = settings.keep_every if registry.keep_every is None else 0
+
+    # Since the marks were saved, the origin may have dropped the oldest versions that they protect.
+    update_ids = _list_update_ids(log)
+    stored_versions = (v for v, update_id in update_ids.items() if update_id in copied_ids)
+    first_expected_version = min(
+        (version for version in stored_versions if version >= first_protected_version),
+        default=math.inf,
+    )
+
+    def is_expected(version: int, update_id: str) -> bool:
+        is_kept = keep_every > 0 and version % keep_every == 0
+        return update_id in copied_ids or version >= first_expected_version or is_kept
+
     lost_versions = [
         version
-        for version, update_id in _list_update_ids(log).items()
+        for version, update_id in update_ids.items()
         if update_id not in store.packs
         and version not in log.acceptor.revoked_versions
-        and (version in tagged_versions or (update_id in copied_ids and version < head_version))
+        and (
+            version in tagged_versions
+            or (is_expected(version, update_id) and version < head_version)
+        )
     ]
     if lost_versions:
         raise VersionUnavailableError(
