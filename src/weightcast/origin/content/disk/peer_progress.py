@@ -70,6 +70,9 @@ class PeerProgress:
     def list_stored_ranges(self) -> list[tuple[int, int]]:
         return [r for items in self._replies.values() if items for r in items[-1][1].stored_ranges]
 
+    def has_every_peer_replied(self) -> bool:
+        return all(self._replies.values())
+
     def count_peers_on(self, file_system_id: str) -> int:
         replies = (items[-1][1] for items in self._replies.values() if items)
         return sum(reply.file_system_id == file_system_id for reply in replies)

@@ -122,6 +122,18 @@ class ArchiveRefill:
         contact_seconds = self._progress.get_contact_seconds() if awaits_silent_peers else math.inf
         # A reader waits for a repeated attempt too, but that must not change the origin's health.
         awaited_update_id = "" if awaits_silent_peers else self._attempted_update_id
+
+        def is_known_absent(entry: _MissingEntry) -> bool:
+            """A host can pin a version that every origin has dropped."""
+            return (
+                self._unavailable_seconds.get(entry.update_id, math.inf) < math.inf
+                and entry.version < self._retention.horizon.first_protected_version
+                and entry.update_id not in self._store.packs
+                and self._progress.has_every_peer_replied()
+                and entry.update_id not in list_peer_update_ids()
+            )
+
+        list_peer_update_ids = functools.cache(self._list_peer_update_ids)
         return len(
             {
                 entry.version
@@ -135,6 +147,7 @@ class ArchiveRefill:
                     self._unavailable_seconds.get(entry.update_id, math.inf) >= contact_seconds
                     or entry.update_id == awaited_update_id
                 )
+                and not (awaits_silent_peers and is_known_absent(entry))
             }
         )
 
