@@ -18,6 +18,7 @@ from weightcast.log.lease_table import (
 from weightcast.log.messages import LeaseRecord
 
 HOST_RECORD_VERSION = -1  # Marks this table's records, which are saved and copied with the leases.
+REMOVAL_RECORD_VERSION = -2  # The host has disabled generation after its lease of that sequence.
 # With the head of a cluster whose archive this one continues, it stands for all of its hosts.
 _PREVIOUS_CLUSTER_PREFIX = "previous-cluster-"
 MAX_NAMED_HOST_COUNT = 100  # A repeated command names the next ones.
@@ -67,11 +68,14 @@ class HostTable:
 
     So a restarted agent answers for its predecessor, whose workers read the same admission record.
     A replacement at the same address does not: the predecessor may be cut off and still generate.
+    A host ID lasts for one boot, within which the sequences of its leases only grow.
     """
 
     def __init__(self, clock: Callable[[], float]) -> None:
         self._clock = clock
         self._hosts: dict[str, _Host] = {}
+        # Until the removed record would have expired. An origin that missed the removal has it.
+        self._removals: dict[str, _Host] = {}
 
     def record_host(self, holder_id: str, duration_seconds: float, sequence: int = 0) -> None:
         key = _get_host_key(holder_id)
@@ -93,12 +97,19 @@ class HostTable:
         """A key without an address stands for hosts that this origin does not know."""
         key = _get_host_key(holder_id)
         if "@" in key and key in self._hosts and self._hosts[key].sequence <= sequence:
-            del self._hosts[key]
+            self._record_removal(key, self._hosts[key].deadline_seconds, sequence)
 
     def merge_records(self, records: Iterable[LeaseRecord]) -> None:
         for record in records:
             if record.version == HOST_RECORD_VERSION:
-                self._extend_deadline(record.holder_id, record.remaining_seconds, record.sequence)
+                removal = self._removals.get(record.holder_id)
+                if removal is None or removal.sequence < record.sequence:
+                    self._extend_deadline(
+                        record.holder_id, record.remaining_seconds, record.sequence
+                    )
+            elif record.version == REMOVAL_RECORD_VERSION:
+                deadline_seconds = self._clock() + record.remaining_seconds
+                self._record_removal(record.holder_id, deadline_seconds, record.sequence)
 
     def get_records(self) -> tuple[LeaseRecord, ...]:
         now_seconds = self._clock()
@@ -109,6 +120,17 @@ class HostTable:
             for key, host in self._hosts.items()
             if now_seconds < host.deadline_seconds
         )
+
+    def get_removal_records(self) -> tuple[LeaseRecord, ...]:
+        """With `get_records`, they number at most MAX_LEASE_COUNT. A lost one costs only time."""
+        now_seconds = self._clock()
+        return tuple(
+            LeaseRecord(
+                key, host.sequence, REMOVAL_RECORD_VERSION, host.deadline_seconds - now_seconds
+            )
+            for key, host in self._removals.items()
+            if now_seconds < host.deadline_seconds
+        )[: max(0, MAX_LEASE_COUNT - len(self._hosts))]
 
     def describe_wait(
         self,
@@ -161,6 +183,18 @@ class HostTable:
     def remove_expired(self) -> None:
         now_seconds = self._clock()
         self._hosts = {k: v for k, v in self._hosts.items() if now_seconds < v.deadline_seconds}
+        self._removals = {
+            k: v for k, v in self._removals.items() if now_seconds < v.deadline_seconds
+        }
+
+    def _record_removal(self, key: str, deadline_seconds: float, sequence: int) -> None:
+        if key in self._hosts and self._hosts[key].sequence <= sequence:
+            del self._hosts[key]
+        if key in self._removals or len(self._removals) < MAX_LEASE_COUNT:
+            earlier = self._removals.get(key) or _Host()
+            self._removals[key] = _Host(
+                max(earlier.deadline_seconds, deadline_seconds), max(earlier.sequence, sequence)
+            )
 
     def _extend_deadline(self, key: str, seconds: float, sequence: int) -> None:
         host = self._hosts.get(key) or _Host()

@@ -247,7 +247,7 @@ class Replica:
             self.origin_count,
             self.acceptor,
             page,
-            self.leases.get_records() + self.hosts.get_records() if has_tables else (),
+            self._get_table_records() if has_tables else (),
             self.has_saved_leases,
             self.head,
             self.is_disk_copied,
@@ -264,7 +264,11 @@ class Replica:
         """Return `saved_leases` for the next process."""
         has_whole_table = self.is_active or self.has_saved_leases
         self.is_active, self.inactive_reason = False, "the origin is stopping"
-        return self.leases.get_records() + self.hosts.get_records() if has_whole_table else None
+        return self._get_table_records() if has_whole_table else None
+
+    def _get_table_records(self) -> tuple[messages.LeaseRecord, ...]:
+        hosts = self.hosts
+        return self.leases.get_records() + hosts.get_records() + hosts.get_removal_records()
 
     def discard_saved_leases(self) -> None:
         """`merge_states` must follow at once, with the states of a quorum of active peers."""
