@@ -49,7 +49,8 @@ async def commit_tag(
     check_version_name(version)
     request = PublishRequest(0, None, False, timeout_seconds, None)
     temporary_name = f"moving.{secrets.token_hex(4)}.{name}"[:MAX_TAG_NAME_LENGTH]
-    added_name = None
+    added_name: str | None = None
+    direct_names: list[str | None] = []  # `added_name` of each attempt without the temporary tag.
 
     def add_tag(registry: Registry) -> Registry:
         nonlocal added_name
@@ -58,6 +59,7 @@ async def commit_tag(
             added_name = temporary_name
         else:
             added_name = name if current_version is None else None
+            direct_names.append(added_name)
         return registry.set_tag(
             added_name or name,
             entry.version,
@@ -88,6 +90,8 @@ async def commit_tag(
         registry = await log.update_registry(add_tag, request.remaining_seconds)
         if temporary_name in dict(registry.tags):  # The chosen attempt may not be the last one.
             added_name = temporary_name
+        elif direct_names:
+            added_name = direct_names[-1]
         try:
             await hold_upload(origins, entry, head_version + 1, request)
         except VersionUnavailableError:
