@@ -25,6 +25,7 @@ REPLY = [*QUESTION, {"role": "assistant", "content": "r"}]
 TEMPLATE = (
     "{{ reasoning_effort }}{% if tools %}<tool_call>{{ tools[0].function.name }}{% endif %}"
     "{% if prints_tools and tools %}{{ tools | tojson }}{% endif %}"
+    "{% if prints_calls %}{{ messages[1].tool_calls | tojson }}{% endif %}"
     "{{ enable_thinking }}{{ thinking }}{% for message in messages %}<{{ message.role }}>"
     "{{ message.name or '' }}{{ message.reasoning_content or '' }}{{ message.content }}."
     "{% endfor %}{% if add_generation_prompt %}<assistant>{% endif %}"
@@ -103,6 +104,26 @@ async def test_logprobs_precede_temperature_and_truncation(executor, learner):
             start_request(executor, [1], 4, **fields)
         sink = await complete_request(executor, [1], 2, logprobs=False, **fields)
         assert sink.outcome in ("length", "stop")
+
+
+async def test_top_p_is_a_share_of_what_top_k_and_min_p_leave(executor):
+    """Token 97 has 3% of the whole probability, but 55% of that of tokens 97 and 98."""
+    fields = {"temperature": 100, "top_p": 0.4, "logit_bias": {"97": 200, "98": 180}}
+    for truncation in ({"top_k": 2}, {"min_p": 0.5}):
+        for seed in range(8):
+            request = GenerationRequest([1], 4, seed=seed, parameters=fields | truncation)
+            executor.start(request, sink := RecordingSink())
+            assert (await sink.wait_for_outcome(), sink.token_ids) == ("length", [97] * 4)
+
+
+async def test_repetition_penalty_applies_to_the_prompt(executor):
+    """This penalty raises each positive logit of the prompt's tokens above the bias."""
+    fields = {"logprobs": False, "repetition_penalty": 1e-5}
+    sink = await complete_request(executor, PROMPT, 1, logit_bias={"250": 100}, **fields)
+    assert sink.token_ids[0] in PROMPT
+    fields |= {"min_tokens": 2, "stop_token_ids": [250], "logit_bias": {"250": 1e9}}
+    sink = await complete_request(executor, PROMPT, 8, **fields)
+    assert (sink.outcome, sink.token_ids[2:]) == ("stop", [250])
 
 
 async def test_alternatives_and_prompt_logprobs(executor, learner):
@@ -195,7 +216,14 @@ async def test_chat_template_gets_the_requested_conversation(executor, learner):
     continued = {"messages": REPLY, "continue_final_message": True}
     reasoned_reply = [*QUESTION, REPLY[-1] | {"reasoning_content": "t"}]
     thinking_fields = {"reasoning_effort": "low", "chat_template_kwargs": {"thinking": False}}
+    call = {"function": {"arguments": "{}", "name": "f"}, "id": "c"}
+    calls = {"messages": [*QUESTION, REPLY[-1] | {"tool_calls": [call]}]}
     for fields, expected_prompt in [
+        (
+            calls | {"chat_template_kwargs": {"prints_calls": True}},
+            '[{"function": {"arguments": {}, "name": "f"}, "id": "c"}]'
+            "<user>q.<assistant>r.<assistant>",
+        ),
         ({"messages": REPLY}, "<user>q.<assistant>r.<assistant>"),
         ({"messages": REPLY, "add_generation_prompt": False}, "<user>q.<assistant>r."),
         (continued, "<user>q.<assistant>r"),

@@ -11,12 +11,16 @@ from tests.support.vllm_fleet import VLLM_ARGUMENTS, VLLM_COMMAND, open_vllm_fle
 from weightcast.engines.vllm_plugin.protocol import PLUGIN_ARGUMENTS
 
 FULL_TOOLS_TEMPLATE = "{% if prints_tools and tools %}{{ tools | tojson }}{% endif %}"
+FULL_CALLS_TEMPLATE = (
+    "{% if prints_calls %}{{ mode }}{{ limit }}{{ messages[1].tool_calls | tojson }}{% endif %}"
+)
 
 
 @pytest.mark.timeout(560)
 async def test_required_calls_follow_the_format_of_the_template(tmp_path):
     learner = Learner(tmp_path, transformers.LlamaConfig(**SETTINGS))
-    (tmp_path / "chat_template.jinja").write_text(TOOL_TEMPLATE + FULL_TOOLS_TEMPLATE)
+    template = TOOL_TEMPLATE + FULL_TOOLS_TEMPLATE + FULL_CALLS_TEMPLATE
+    (tmp_path / "chat_template.jinja").write_text(template)
     async with open_vllm_fleet() as fleet:
         arguments = ("--model={directory}", "--served-model-name={name}", "--uds={socket}")
         command = [*VLLM_COMMAND, *VLLM_ARGUMENTS, *PLUGIN_ARGUMENTS, *arguments]
@@ -42,20 +46,12 @@ async def test_required_calls_follow_the_format_of_the_template(tmp_path):
                 messages, add_generation_prompt=True, return_dict=False, **chat, **arguments
             )
 
-
-@pytest.mark.timeout(560)
-@pytest.mark.xfail(strict=True, reason="vLLM reorders the keys of `tool_calls`")
-async def test_template_gets_earlier_calls_unchanged(tmp_path):
-    learner = Learner(tmp_path, transformers.LlamaConfig(**SETTINGS))
-    template = "{{ messages[0].content }}{{ messages[1].tool_calls[0].function | tojson }}"
-    (tmp_path / "chat_template.jinja").write_text(template)
-    async with open_vllm_fleet() as fleet:
-        arguments = ("--model={directory}", "--served-model-name={name}", "--uds={socket}")
-        command = [*VLLM_COMMAND, *VLLM_ARGUMENTS, *PLUGIN_ARGUMENTS, *arguments]
-        await fleet.add_worker("--server-command", shlex.join(command))
-        await fleet.serve_directory(learner.save_step(0))
         call = {"id": "c", "type": "function", "function": {"name": "f", "arguments": "{}"}}
         messages = [{"role": "user", "content": "q"}, {"role": "assistant", "tool_calls": [call]}]
-        _, response = await fleet.api.call("POST", "/tokenize", json={"messages": messages})
-    prompt = transformers.AutoTokenizer.from_pretrained(tmp_path).decode(response["tokens"])
-    assert prompt == 'q{"name": "f", "arguments": {}}'
+        arguments = {"prints_calls": True, "mode": "auto", "limit": None}
+        body = {"messages": messages, "chat_template_kwargs": arguments}
+        status, response = await fleet.api.call("POST", "/tokenize", json=body)
+        assert status == 200, response
+        assert tokenizer.decode(response["tokens"]).endswith(
+            'autoNone[{"id": "c", "type": "function", "function": {"name": "f", "arguments": {}}}]'
+        )

@@ -40,6 +40,12 @@ def read_special_tokens(directory: Path) -> SpecialTokens:
     return {token.content: token_id for token_id, token in tokens.items() if token.special}
 
 
+def may_overlap_special_token(stop_text: str, special_tokens: SpecialTokens) -> bool:
+    """Return False if no occurrence of `stop_text` can include a part of a special token."""
+    head, tail = stop_text[:-1], stop_text[1:]
+    return any(stop_text in x or x[:1] in tail or x[-1:] in head for x in special_tokens)
+
+
 def list_stop_token_ids(stop_texts: Iterable[str], special_tokens: SpecialTokens) -> list[int]:
     """Return the IDs of the stop strings that are special tokens. Raise if one has more text."""
     token_ids = []

@@ -132,6 +132,8 @@ class ServerApi:
     logprob_changing_fields: ClassVar[frozenset[str]] = frozenset()
     # The server ignores the other keys of these objects.
     nested_keys: ClassVar[AppliedKeys] = {}
+    # It searches for stop strings in a text with the special tokens that the output omits.
+    matches_stops_in_special_tokens: ClassVar[bool] = False
     # Makes the server report the model's own logprobs.
     logprobs_setting: ClassVar[str] = "its default settings"
     # Its API key does not protect the routes that replace weights, so it needs a private socket.

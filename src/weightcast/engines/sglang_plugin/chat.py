@@ -8,6 +8,17 @@ from sglang.srt.entrypoints.openai.protocol import ChatCompletionMessageGenericP
 from weightcast.engines.sglang_plugin.protocol import CHAT_ARGUMENT, TOOLS_ARGUMENT
 
 
+class _MessageWithCalls(ChatCompletionMessageGenericParam):  # type: ignore[misc]
+    """In SGLang's own copy of `tool_calls`, keys are reordered and added."""
+
+    original_calls: Any = None
+
+    def model_dump(self, **options: Any) -> Any:
+        message = super().model_dump(**options)
+        message["tool_calls"] = message.pop("original_calls")
+        return message
+
+
 def select_prompt_tools(original: Callable[..., Any], serving: Any, request: Any) -> Any:
     """In SGLang's own copy, keys are reordered and added."""
     tools = (request.chat_template_kwargs or {}).pop(TOOLS_ARGUMENT, None)
@@ -25,6 +36,11 @@ def restore_chat(
             if name:
                 request.messages[index] = ChatCompletionMessageGenericParam.model_construct(
                     role="user", content=request.messages[index].content, name=name
+                )
+        for index, calls in enumerate(chat.get("tool_calls", ())):
+            if calls:
+                request.messages[index] = _MessageWithCalls.model_construct(
+                    **dict(request.messages[index]), original_calls=calls
                 )
         for name in {"enable_thinking", "thinking"}.difference(chat["variable_names"]):
             variables.pop(name, None)

@@ -14,7 +14,13 @@ from weightcast.engines.sglang_plugin.model_settings import convert_rope_paramet
 from weightcast.engines.sglang_plugin.prompts import align_prompt_tail, extend_input_limit
 from weightcast.engines.sglang_plugin.protocol import SOCKET_VARIABLE
 from weightcast.engines.sglang_plugin.requests import SglangHandler
+from weightcast.engines.sglang_plugin.sampling import (
+    penalize_prompt_tokens,
+    renormalize_before_top_p,
+)
 
+_HISTORY = "srt.sampling.penalties:PenaltyStatePool.reset_history"
+_FILTER = "srt.layers.sampler:top_k_top_p_min_p_filter_sorted_probs_torch"
 _LOADER = "srt.model_loader.loader:DefaultModelLoader"
 _RUNNER = "srt.model_executor.runner.base_runner:BaseRunner"
 _UPDATER = "srt.managers.scheduler_components.weight_updater:SchedulerWeightUpdaterManager"
@@ -25,6 +31,8 @@ _HEADER = "srt.managers.incremental_detokenize:build_detokenize_header"
 _LIMITS = "srt.managers.utils:get_request_length_limits"
 _LEGACY_ROPE_CONFIGS = ("olmo3.Olmo3Config", "qwen3_next.Qwen3NextConfig")
 _SIGNATURES = {
+    _HISTORY: "self reqs",
+    _FILTER: "probs_sort top_ks top_ps min_ps need_min_p_sampling",
     f"{_LOADER}.load_weights": "self model model_config device_config",
     f"{_LOADER}.load_weights_only": "model weights target_device",
     f"{_LOADER}.postprocess_weights": "model target_device",
@@ -48,6 +56,8 @@ def register_hooks() -> None:
     check_signatures(sglang, _SIGNATURES, "1.0.2")
     loader = RankLoader()
     hooks = {
+        _HISTORY: penalize_prompt_tokens,
+        _FILTER: renormalize_before_top_p,
         f"{_LOADER}.load_weights": loader.load_weights,
         f"{_RUNNER}.warmup": loader.warm_up_runner,
         f"{_UPDATER}.check_weights": SglangHandler(loader).check_weights,

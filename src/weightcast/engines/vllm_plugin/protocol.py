@@ -6,6 +6,7 @@ from typing import Any
 
 PLUGIN_NAME = "weightcast"
 PLUGIN_ARGUMENTS = ("--load-format", PLUGIN_NAME, "--weight-transfer-config.backend", PLUGIN_NAME)
+CHAT_ARGUMENT = "weightcast_chat"  # Of `chat_template_kwargs`. vLLM alone ignores it.
 
 
 def create_vllm_variables(arguments: Collection[str]) -> dict[str, str]:

@@ -22,7 +22,11 @@ from weightcast.engines.fields import (
 )
 from weightcast.engines.interface import GenerationRequest
 from weightcast.engines.logprobs import parse_logprob_options
-from weightcast.engines.stop_tokens import SpecialTokens, list_stop_token_ids
+from weightcast.engines.stop_tokens import (
+    SpecialTokens,
+    list_stop_token_ids,
+    may_overlap_special_token,
+)
 from weightcast.errors import InvalidRequestError
 
 _MAX_STOP_COUNT = 16
@@ -155,7 +159,10 @@ def parse_request(
     if options.min_tokens:
         parameters["min_tokens"] = max(0, options.min_tokens - len(request.token_ids))
     stateful_fields = sorted(api.stateful_fields.intersection(parameters)) + names
-    if stop_texts:
+    may_stop_early = api.matches_stops_in_special_tokens and any(
+        may_overlap_special_token(text, special_tokens) for text in stop_texts
+    )
+    if stop_texts and not may_stop_early:
         parameters |= api.create_stop_fields(stop_texts, parameters)
     return ParsedRequest(
         stop_texts=stop_texts,

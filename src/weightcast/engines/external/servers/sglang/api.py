@@ -67,6 +67,7 @@ class SglangApi(ReloadableServerApi):
     splits_token_text = True
     reports_token_ids_early = True
     adapter_route_prefix = ""
+    matches_stops_in_special_tokens = True
     logprobs_setting = "SGLANG_RETURN_ORIGINAL_LOGPROB=1"
     grammar_fields = frozenset({"ebnf", "json_schema", "regex", "response_format"})
     stateful_fields = ServerApi.stateful_fields | {"repetition_penalty", "stop_regex"}
@@ -132,9 +133,20 @@ class SglangApi(ReloadableServerApi):
             arguments = chat.get("chat_template_kwargs", {}) | {TOOLS_ARGUMENT: chat["tools"]}
             chat = chat | {"chat_template_kwargs": arguments}
         user_names = [x.get("name") if x["role"] == "user" else None for x in chat["messages"]]
-        if any(user_names) or chat.get("continue_final_message") or "reasoning_effort" in chat:
+        calls = [
+            x.get("tool_calls") if x["role"] == "assistant" else None for x in chat["messages"]
+        ]
+        if (
+            any(user_names + calls)
+            or chat.get("continue_final_message")
+            or "reasoning_effort" in chat
+        ):
             arguments = chat.get("chat_template_kwargs", {})
-            details = {"user_names": user_names, "variable_names": list(arguments)}
+            details = {
+                "user_names": user_names,
+                "tool_calls": calls,
+                "variable_names": list(arguments),
+            }
             chat = chat | {"chat_template_kwargs": arguments | {CHAT_ARGUMENT: details}}
         try:
             return await super().apply_chat_template(chat)
@@ -149,6 +161,12 @@ class SglangApi(ReloadableServerApi):
             raise InvalidRequestError(
                 "with ignore_eos, SGLang applies neither 'stop_token_ids' nor a special token "
                 "in 'stop'"
+            )
+        other_penalties = sorted(parameters.keys() & {"frequency_penalty", "presence_penalty"})
+        if other_penalties and "repetition_penalty" in parameters:
+            raise InvalidRequestError(
+                f"with {other_penalties}, SGLang does not apply 'repetition_penalty' to the "
+                "prompt's tokens"
             )
         match parameters.get("response_format"):
             case {"type": "json_schema", "schema": dict(schema), **other_keys} if (

@@ -2,7 +2,7 @@
 
 import contextlib
 import io
-from collections.abc import Iterator
+from collections.abc import AsyncGenerator, Awaitable, Callable, Iterator
 from typing import Any
 
 import msgspec
@@ -12,6 +12,7 @@ from weightcast.engines.chat import decode_tool_arguments
 from weightcast.engines.external.client import ServerError
 from weightcast.engines.external.nested_fields import RESPONSE_FORMAT_KEYS
 from weightcast.engines.external.server_api import (
+    Delta,
     ReloadableServerApi,
     ServerApi,
     ServerRequest,
@@ -20,7 +21,13 @@ from weightcast.engines.external.servers.vllm.weights import VllmWeightControl
 from weightcast.engines.interface import PromptDetails
 from weightcast.engines.logprobs import select_top_logprobs
 from weightcast.engines.releases import check_release
+from weightcast.engines.vllm_plugin.protocol import CHAT_ARGUMENT
 from weightcast.errors import InvalidRequestError
+
+_MAX_STOP_COUNT = 4  # The default of VLLM_MAX_STOP_STRINGS.
+_MAX_LOGIT_BIAS = 100  # vLLM clamps other values.
+_MAX_CHARACTER_TOKEN_COUNT = 4  # A character has at most as many bytes.
+_DROPPED_VARIABLE_VALUES = (None, "auto")
 
 
 class _Release(msgspec.Struct):
@@ -115,19 +122,75 @@ class VllmApi(ReloadableServerApi):
         return super().adapt_chat(chat, ends_with_reply)
 
     async def apply_chat_template(self, chat: dict[str, Any]) -> list[int]:
+        arguments = dict(chat.get("chat_template_kwargs", {}))
+        arguments.pop(CHAT_ARGUMENT, None)
+        variables = {n: x for n, x in arguments.items() if x in _DROPPED_VARIABLE_VALUES}
+        calls = [
+            decode_tool_arguments(message)["tool_calls"]
+            for message in chat["messages"]
+            if message["role"] == "assistant" and message.get("tool_calls")
+        ]
+        if variables or calls:
+            arguments[CHAT_ARGUMENT] = {"variables": variables, "tool_calls": calls}
         if "tools" in chat:
             # This variable replaces the server's copy of `tools`, in which keys are reordered,
             # added and dropped.
-            arguments = {"tools": chat["tools"]} | chat.get("chat_template_kwargs", {})
-            chat = chat | {"chat_template_kwargs": arguments}
-        return await super().apply_chat_template(chat)
+            arguments = {"tools": chat["tools"]} | arguments
+        return await super().apply_chat_template(chat | {"chat_template_kwargs": arguments})
+
+    def adapt_parameters(self, parameters: dict[str, Any]) -> dict[str, Any]:
+        if any(abs(bias) > _MAX_LOGIT_BIAS for bias in parameters.get("logit_bias", {}).values()):
+            raise InvalidRequestError(
+                f"vLLM supports only values of 'logit_bias' from -{_MAX_LOGIT_BIAS} to "
+                f"{_MAX_LOGIT_BIAS}"
+            )
+        return parameters
 
     def create_stop_fields(
         self, stop_texts: list[str], parameters: dict[str, Any]
     ) -> dict[str, Any]:
         if parameters.keys() & {"skip_special_tokens", "stop_token_ids"}:
             return {}  # The server would keep the text of a stop token as well.
+        if len(stop_texts) > _MAX_STOP_COUNT:
+            return {}
         return {"stop": stop_texts, "include_stop_str_in_output": True}
+
+    async def stream_completion(
+        self, completion: ServerRequest, confirm_identity: Callable[[], Awaitable[None]]
+    ) -> AsyncGenerator[list[Delta], None]:
+        allowed_ids = set(completion.parameters.get("allowed_token_ids", ()))
+        token_ids = completion.prompt_ids[-_MAX_CHARACTER_TOKEN_COUNT:]
+        decoded_count = len(token_ids)  # The text of at least these tokens has arrived.
+        batches = super().stream_completion(completion, confirm_identity)
+        async with contextlib.aclosing(batches):
+            async for deltas in batches:
+                for delta in deltas:
+                    if allowed_ids and not allowed_ids.issuperset(delta.token_ids):
+                        raise InvalidRequestError(
+                            "min_tokens, bad_words or a grammar excludes each of "
+                            "'allowed_token_ids'"
+                        )
+                    if delta.text:
+                        decoded_count = len(token_ids) + 1
+                    token_ids += delta.token_ids
+                    if delta.finish_reason == "length" and len(token_ids) > decoded_count:
+                        delta.text += await self._read_withheld_text(token_ids, decoded_count)
+                yield deltas
+
+    async def _read_withheld_text(self, token_ids: list[int], decoded_count: int) -> str:
+        """vLLM omits the whole text of last tokens that each end inside a character."""
+        for end in range(len(token_ids), decoded_count - 1, -1):
+            start = max(0, end - _MAX_CHARACTER_TOKEN_COUNT)
+            text = await self.detokenize_prompt(token_ids[start:end])
+            if text.endswith("\ufffd"):
+                continue
+            if end < len(token_ids):
+                whole_text = await self.detokenize_prompt(token_ids[start:])
+                # With byte fallback, a text also seemed incomplete if it began inside a character.
+                if whole_text.endswith("\ufffd"):
+                    return whole_text[len(text) :].rstrip("\ufffd")
+            break
+        return ""
 
     async def _run_prefill(self, completion: ServerRequest, **fields: int) -> _ScoredChoice:
         body = {
