@@ -128,6 +128,7 @@ async def test_marks_without_a_reservation_drop_no_version_beside_a_copy(
         peak_bytes=store.used_bytes,
         format_version=format_version,
         checksum=0,
+        inventory=msgspec.UNSET,
     )
     marks = msgspec.structs.replace(marks, checksum=zlib.crc32(msgspec.json.encode(marks)))
     (store.directory / MARKS_FILE_NAME).write_bytes(msgspec.json.encode(marks))

@@ -28,6 +28,7 @@ class FakeLog:
     settings = live_settings = ClusterSettings("cluster", 1, MAX_PIN_SECONDS)
     registry = RegistryState()
     get_undecided_entries = list_versions = list
+    saved_version = 0
 
     def __init__(self) -> None:
         self.update_ids: list[str] = []

@@ -71,7 +71,8 @@ def test_restore_refuses_a_selected_head_whose_base_is_gone(start_cluster, tmp_p
     weightcast.remove_tag("adapter.math.1")
     backup = back_up_origin(cluster, 0, tmp_path / "backup")
     (backup / "archive" / pack_path.name).unlink()
-    result = run_restore(cluster, backup, tmp_path / "refused", "--head-version=math=1")
+    arguments = "--head-version=math=1", "--drop-damaged-versions"  # That gives up no needed base.
+    result = run_restore(cluster, backup, tmp_path / "refused", *arguments)
     assert result.returncode == 1 and "needs version 1 of model default" in result.stderr, result
 
 

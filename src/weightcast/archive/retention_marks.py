@@ -13,8 +13,16 @@ from weightcast.config import EVALUATION_GRACE_SECONDS, MAX_VERSION_LAG
 logger = logging.getLogger(__name__)
 
 MARKS_FILE_NAME = "retention.json"
-# Format 1 has the first two fields, and no checksum. In format 2, `peak_bytes` has no reservation.
+# Format 1 has the first two fields, and no checksum.
+# Format 2 has no `inventory`, and no reservation in `peak_bytes`.
 MARKS_FORMAT_VERSION = 3
+
+
+class Inventory(msgspec.Struct, frozen=True):
+    """What an origin's data directory held, so that `restore` can tell what a backup has lost."""
+
+    log_version: int = 0  # The last durable entry's.
+    stored_ranges: list[tuple[int, int]] = []  # The first and the last version of each.
 
 
 class RetentionMarks(msgspec.Struct, frozen=True):
@@ -30,6 +38,7 @@ class RetentionMarks(msgspec.Struct, frozen=True):
     boot_seconds: float = 0.0
     format_version: int = 1
     checksum: int = 0
+    inventory: Inventory | msgspec.UnsetType = msgspec.UNSET  # Unset, it changes no checksum.
 
     @property
     def reserved_peak_bytes(self) -> int:

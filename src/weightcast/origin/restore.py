@@ -19,11 +19,16 @@ from msgspec.structs import replace
 
 from weightcast.archive.rebuild import PackSource
 from weightcast.archive.repair import scrub_pack
-from weightcast.archive.retention_marks import RetentionMarks, read_marks, write_marks
+from weightcast.archive.retention_marks import Inventory, RetentionMarks, read_marks, write_marks
 from weightcast.archive.space import ArchiveSpace
 from weightcast.archive.store import DELTAS_SUFFIX, PACK_SUFFIX, ArchiveStore
 from weightcast.catalog.operations import derive_cluster_id
-from weightcast.config import DEFAULT_MODEL, MODELS_DIRECTORY_NAME, get_model_directory
+from weightcast.config import (
+    DEFAULT_MODEL,
+    MAX_VERSION_LAG,
+    MODELS_DIRECTORY_NAME,
+    get_model_directory,
+)
 from weightcast.errors import ConfigurationError, VersionUnavailableError, WeightcastError
 from weightcast.format.version_key import VersionReference
 from weightcast.log.entry import ClusterSettings, LogEntry
@@ -201,10 +206,11 @@ async def _restore_log(
     has_own_marks = bool(
         log.acceptor.settings and marks.cluster_id == log.acceptor.settings.cluster_id
     )
-    if has_own_marks and marks.head_version > highest_version and not may_drop_versions:
+    saved_version = (marks.inventory or Inventory()).log_version if has_own_marks else 0
+    if saved_version > (log.entries[-1].version if log.entries else 0) and not may_drop_versions:
         raise VersionUnavailableError(
-            f"the log in {source} ends at version {highest_version}, but its origin had version "
-            f"{marks.head_version}. {_LOST_LOG_REMEDY}"
+            f"the log in {source} has lost its end: its origin had version {saved_version}. "
+            f"{_LOST_LOG_REMEDY}"
         )
     archive_directory = directory / ARCHIVE_DIRECTORY_NAME
     _copy_archive(source / ARCHIVE_DIRECTORY_NAME, archive_directory)
@@ -215,13 +221,10 @@ async def _restore_log(
         with store.executor:
             await _remove_corrupt_packs(store)
             target = await _select_head(log, store, head_version, model)
-        has_valid_marks = has_own_marks and marks.matches_log(head.version)
         if not may_drop_versions:
-            first_protected_version = marks.first_protected_version if has_valid_marks else math.inf
-            _check_no_version_is_lost(
-                log, settings, store, copied_ids, first_protected_version, target.version
-            )
-        if has_valid_marks:
+            protected_ids = _list_protected_uploads(log, settings, marks, copied_ids)
+            _check_no_version_is_lost(log, store, copied_ids | protected_ids, target.version)
+        if has_own_marks and marks.matches_log(head.version):
             # Without it, every version of a full archive would be protected again.
             marks = RetentionMarks(
                 restored.cluster_id,
@@ -365,41 +368,49 @@ def _tag_base(log: LogStorage, directory: Path, adapter: str, base: VersionRefer
     log.save_state(replace(log.acceptor, registry=state), [])
 
 
-def _check_no_version_is_lost(
-    log: LogStorage,
-    settings: ClusterSettings,
-    store: ArchiveStore,
-    copied_ids: Collection[str],
-    first_protected_version: float,
-    head_version: int,
-) -> None:
-    """Another origin may have these versions intact. `--head-version` gives up the later ones."""
-    registry = log.acceptor.registry.latest.registry
-    tagged_versions = {version for _, version in registry.tags}
-    # The archive may have dropped a multiple of a later value before it was set.
-    keep_every = settings.keep_every if registry.keep_every is None else 0
-
+def _list_protected_uploads(
+    log: LogStorage, settings: ClusterSettings, marks: RetentionMarks, copied_ids: Collection[str]
+) -> set[str]:
+    """Return the update IDs that the origin had stored, and cannot have dropped since."""
+    registry, update_ids = log.acceptor.registry.latest.registry, _list_update_ids(log)
+    keep_every = registry.apply_settings(settings).keep_every
+    kept_versions = {version for version in update_ids if keep_every and version % keep_every == 0}
+    if marks.cluster_id != settings.cluster_id:
+        # The archive may have dropped a multiple of a later value before it was set.
+        return {update_ids[v] for v in kept_versions} if registry.keep_every is None else set()
+    kept_versions.update(version for _, version in registry.tags)
     # Since the marks were saved, the origin may have dropped the oldest versions that they protect.
-    update_ids = _list_update_ids(log)
-    stored_versions = (v for v, update_id in update_ids.items() if update_id in copied_ids)
-    first_expected_version = min(
-        (version for version in stored_versions if version >= first_protected_version),
-        default=math.inf,
-    )
-
-    def is_expected(version: int, update_id: str) -> bool:
-        is_kept = keep_every > 0 and version % keep_every == 0
-        return update_id in copied_ids or version >= first_expected_version or is_kept
-
-    lost_versions = [
+    retained_versions = kept_versions.union(marks.pinned_versions)
+    first_version = min(
         version
         for version, update_id in update_ids.items()
+        if version >= log.entries[-1].version - MAX_VERSION_LAG
+        or (
+            version >= marks.first_protected_version
+            and update_id in copied_ids
+            and version not in retained_versions
+        )
+    )
+    ranges = (marks.inventory or Inventory()).stored_ranges
+    stored_ids = {update_ids.get(v) for first, last in ranges for v in range(first, last + 1)}
+    return {
+        update_id
+        for version, update_id in update_ids.items()
+        if update_id in stored_ids and (version >= first_version or version in kept_versions)
+    }
+
+
+def _check_no_version_is_lost(
+    log: LogStorage, store: ArchiveStore, expected_ids: Collection[str], head_version: int
+) -> None:
+    """Another origin may have these versions intact. `--head-version` gives up the later ones."""
+    tagged_versions = {version for _, version in log.acceptor.registry.latest.registry.tags}
+    lost_versions = [
+        version
+        for version, update_id in _list_update_ids(log).items()
         if update_id not in store.packs
         and version not in log.acceptor.revoked_versions
-        and (
-            version in tagged_versions
-            or (is_expected(version, update_id) and version < head_version)
-        )
+        and (version in tagged_versions or (update_id in expected_ids and version < head_version))
     ]
     if lost_versions:
         raise VersionUnavailableError(

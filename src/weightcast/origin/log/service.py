@@ -179,6 +179,10 @@ class LogService:
         return self._replica.acceptor.revoked_versions
 
     @property
+    def saved_version(self) -> int:
+        return self._saved_version
+
+    @property
     def saved_revoked_versions(self) -> tuple[int, ...]:
         return self._saved_acceptor.revoked_versions
 

@@ -4,7 +4,7 @@ import logging
 from collections.abc import Callable, Collection, Iterable
 
 from weightcast.archive.retention import find_required_packs, select_packs_to_drop
-from weightcast.archive.retention_marks import RetentionMarks
+from weightcast.archive.retention_marks import Inventory, RetentionMarks
 from weightcast.archive.store import ArchiveStore
 from weightcast.log.entry import LogEntry, get_version
 from weightcast.origin.content.pins.horizon_tracker import HorizonTracker
@@ -197,7 +197,8 @@ class ArchiveRetention:
         if store.nominal_limit_bytes > self._fitting_limit_bytes + self.get_head_size():
             self.first_fitting_version = 1
         await self.reserve_upload_space()
-        await self._tracker.save_marks(settings.cluster_id, store.peak_bytes)
+        inventory = Inventory(self._log.saved_version, self.list_stored_ranges())
+        await self._tracker.save_marks(settings.cluster_id, store.peak_bytes, inventory)
 
     def _restore_peak(self, marks: RetentionMarks | None) -> None:
         """Without a saved reservation, the archive keeps its space for one upload."""

@@ -5,8 +5,10 @@ import math
 from collections.abc import Callable
 from pathlib import Path
 
+from msgspec import UNSET, UnsetType
+
 from weightcast.archive.retention import PinHorizon
-from weightcast.archive.retention_marks import RetentionMarks, read_marks, write_marks
+from weightcast.archive.retention_marks import Inventory, RetentionMarks, read_marks, write_marks
 from weightcast.log.entry import get_version
 from weightcast.origin.content.pins.kept_versions import KeptVersions
 from weightcast.origin.content.pins.pinned_versions import PinnedVersions
@@ -63,13 +65,16 @@ class HorizonTracker:
         marks.restore_horizon(self.horizon, read_boot_id(), get_boot_seconds())
         return marks
 
-    async def save_marks(self, cluster_id: str, peak_bytes: int = 0) -> None:
+    async def save_marks(
+        self, cluster_id: str, peak_bytes: int = 0, inventory: Inventory | UnsetType = UNSET
+    ) -> None:
         marks = RetentionMarks(
             cluster_id=cluster_id,
             first_protected_version=self.horizon.first_protected_version,
             head_version=get_version(self._log.head),
             pinned_versions=self.horizon.pinned_versions,
             peak_bytes=peak_bytes,
+            inventory=inventory,
         )
         if marks != self._saved_marks:
             dated_marks = marks.add_ages(self.horizon, read_boot_id(), get_boot_seconds())
