@@ -153,7 +153,7 @@ class World:
         """Run `weightcast init --archive-url` until it succeeds, as an operator would."""
         config, shape = self.cluster.config, self.cluster.shape
         os.environ["WEIGHTCAST_PUBLISH_TOKEN"] = config.publish_token
-        init.print = lambda text, **options: logger.info("init: %s", text)
+        init.print = init.print_result = lambda text, **options: logger.info("init: %s", text)
 
         def attempt_init() -> bool:
             try:
