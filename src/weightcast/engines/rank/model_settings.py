@@ -3,6 +3,7 @@
 `length_option` is the server's option that limits a sequence's length.
 """
 
+import json
 import math
 from typing import Any
 
@@ -23,13 +24,36 @@ def refuse_overrides(values_by_option: dict[str, object]) -> None:
 def check_window(
     name: str, window: int | None, expected_window: int | None, max_length: int, length_option: str
 ) -> None:
-    """Compare only whether the layer has one: some models count a window's size differently."""
-    size = window or expected_window or max_length
-    if bool(window) != bool(expected_window) and size < max_length:
+    """A window includes the current token."""
+    size = min(window or max_length, expected_window or max_length)
+    if (window or None) != (expected_window or None) and size < max_length:
         raise ConfigurationError(
             f"with the sliding_window and layer_types of config.json, the server has {window=} in "
             f"{name}, but transformers has {expected_window}: start it with a {length_option} of "
             f"at most {size}"
+        )
+
+
+def check_query_scaling(
+    config: Any, beta: float | None, interval: int | None, max_length: int, length_option: str
+) -> None:
+    """Ministral 3 scales a query by `1 + beta * log(1 + position // interval)`."""
+    settings = getattr(config, "rope_parameters", None) or {}
+    expected_beta = settings.get("llama_4_scaling_beta")
+    expected_interval = settings.get("original_max_position_embeddings")
+    if not (expected_beta and expected_interval):
+        return
+    length = min(interval or expected_interval, expected_interval)
+    if (beta, interval) != (expected_beta, expected_interval) and length < max_length:
+        scaling = {"beta": expected_beta, "original_max_position_embeddings": expected_interval}
+        additions = {
+            "llama_4_scaling": scaling,
+            "original_max_position_embeddings": expected_interval,
+        }
+        raise ConfigurationError(
+            "the server applies llama_4_scaling_beta differently from transformers: start it with "
+            f"a {length_option} of at most {length}, or add {json.dumps(additions)[1:-1]} beside "
+            "rope_parameters in config.json"
         )
 
 

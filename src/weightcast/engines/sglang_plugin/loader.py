@@ -20,6 +20,7 @@ from weightcast.engines.rank.proof import record_layer_outputs
 from weightcast.engines.rank.start_version import find_draft_subdirectory, open_start_directory
 from weightcast.engines.rank.tracing import replace_attribute, suspend_tracing
 from weightcast.engines.sglang_plugin.protocol import AGENT_DIRECTORY_VARIABLE
+from weightcast.engines.sglang_plugin.windows import align_layer_windows
 
 _TOKEN_COUNT = 16
 # They use numpy, or an extension that registers no operator. Any other is found and refused.
@@ -46,6 +47,8 @@ class RankLoader:
         model_config: Any,
         device_config: Any,
     ) -> Any:
+        if not model_config.is_draft_model:
+            align_layer_windows(model)
         subdirectory = find_draft_subdirectory(model_config.model_path, get_model().model_path)
         is_supported = type(loader) in (DefaultModelLoader, ModelOptModelLoader)
         if is_supported and not model_config.is_draft_model and self.mapping is None:

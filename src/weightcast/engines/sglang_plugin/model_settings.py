@@ -7,7 +7,12 @@ from sglang.srt.layers.radix_attention import AttentionType, RadixAttention
 from sglang.srt.runtime_context import get_model
 from sglang.srt.utils import cpu_has_amx_support, is_cpu
 
-from weightcast.engines.rank.model_settings import check_long_rope, check_window, refuse_overrides
+from weightcast.engines.rank.model_settings import (
+    check_long_rope,
+    check_query_scaling,
+    check_window,
+    refuse_overrides,
+)
 from weightcast.engines.rank.rotary import check_rotary_cache, load_rotary_reference
 from weightcast.engines.transformers.config import get_uniform_window, list_layer_windows
 from weightcast.errors import ConfigurationError
@@ -53,12 +58,16 @@ def check_model_settings(model: Any, model_config: Any) -> None:
         windows = [get_uniform_window(config)] * getattr(config, "num_hidden_layers", 0)
     for name, layer in layers.items():
         if layer.layer_id < len(windows):
-            window = layer.sliding_window_size if layer.sliding_window_size > 0 else None
+            # SGLang's size excludes the current token.
+            window = layer.sliding_window_size + 1 if layer.sliding_window_size > 0 else None
             check_window(name, window, windows[layer.layer_id], max_length, _LENGTH_OPTION)
     for module in model.modules():
         if hasattr(module, "long_short_cos_sin_cache"):  # One long sequence switches its batch.
             uses_long_factors = max_length > module.original_max_position_embeddings
             check_long_rope(module, config, uses_long_factors, _LENGTH_OPTION)
+        if type(module).__name__ == "Ministral3Attention":
+            beta, interval = module.llama_4_scaling_beta, module.max_position_embeddings
+            check_query_scaling(config, beta, interval, max_length, _LENGTH_OPTION)
     reference = load_rotary_reference(model_config.model_path, model_config.revision)
     for name, layer in layers.items():
         attention_name = name.rpartition(".")[0]

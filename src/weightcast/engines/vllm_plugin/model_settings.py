@@ -3,7 +3,12 @@
 import re
 from typing import Any
 
-from weightcast.engines.rank.model_settings import check_long_rope, check_window, refuse_overrides
+from weightcast.engines.rank.model_settings import (
+    check_long_rope,
+    check_query_scaling,
+    check_window,
+    refuse_overrides,
+)
 from weightcast.engines.transformers.config import (
     list_layer_windows,
     list_unused_attention_settings,
@@ -33,6 +38,10 @@ def check_model_settings(model: Any, model_config: Any) -> None:
             _check_window(module, windows, model_config.max_model_len)
         if hasattr(module, "use_long_rope"):
             check_long_rope(module, config, module.use_long_rope, _LENGTH_OPTION)
+        if hasattr(module, "do_llama_4_scaling") and config.model_type == "ministral3":
+            beta = getattr(module, "llama_4_scaling_beta", None)
+            interval = getattr(module, "llama_4_scaling_original_max_position_embeddings", None)
+            check_query_scaling(config, beta, interval, model_config.max_model_len, _LENGTH_OPTION)
 
 
 def _check_window(attention: Any, windows: list[int | None], max_length: int) -> None:
