@@ -153,7 +153,9 @@ DEFECTS = {
     "cluster_restart_forgets_leases": Defect(
         Replica.merge_states, "self.assume_unknown_hosts()", "pass"
     ),
-    "clean_stop_saves_no_lease": Defect(Replica.stop_voting, "self.leases.get_records()", "()"),
+    "clean_stop_saves_no_lease": Defect(
+        Replica.stop_voting, "self._get_table_records()", "self.hosts.get_records()"
+    ),
     "own_crash_is_ignored": Defect(
         Recovery._has_every_lease, "self._replica.has_saved_leases", "True"
     ),
