@@ -15,8 +15,10 @@ from weightcast.api.memory_estimates import estimate_attempt_bytes
 from weightcast.config import MIB, ClusterConfig
 from weightcast.devtools.cluster.network import LoopbackNetwork
 from weightcast.engines.interface import Engine, GenerationRequest, Model
+from weightcast.errors import ConnectionFailedError
 from weightcast.transport.websocket import LinkChannel, dial_link
 from weightcast.worker import gateway_protocol as link
+from weightcast.worker import link_server
 from weightcast.worker.executor import Executor
 from weightcast.worker.process import serve_worker
 
@@ -130,6 +132,30 @@ async def test_largest_output_behind_a_blocked_link_is_aborted_alone(worker, mon
     assert (failure.code, failure.is_invalid) == ("memory_limit_exceeded", False)
     assert (last.attempt_id, last.token_ids, last.finish_reason) == (0, [7], "length")
     await wait_until_async(lambda: worker.budget.add_bytes(0) == 0 and not worker.sinks)
+
+
+async def test_blocked_link_is_closed_only_when_memory_is_low(worker, monkeypatch):
+    await start_attempts(worker.channel, [0, 1], GenerationRequest("a", 1000))
+    is_checked, check = asyncio.Event(), link_server._LinkSession._check_blocked_send
+
+    def record_check(session):
+        check(session)
+        is_checked.set()
+
+    monkeypatch.setattr(link_server._LinkSession, "_check_blocked_send", record_check)
+    monkeypatch.setattr(link_server, "BLOCKED_SEND_TIMEOUT_SECONDS", 0.0)
+    monkeypatch.setattr(LinkChannel, "send_messages", lambda *_: asyncio.Event().wait())
+    finished, running = worker.sinks
+    running.add_tokens([0], "x" * MIB, None)
+    for _ in range(2):  # The first check has not closed the link.
+        await asyncio.wait_for(is_checked.wait(), 50)
+        is_checked.clear()
+    finished.add_tokens([0], "x" * (LIMIT_BYTES * 3 // 4), None)
+    finished.finish("length", 1)
+    with pytest.raises(ConnectionFailedError):
+        await receive_messages(worker.channel)
+    assert worker.budget.add_bytes(0) == 0
+    assert running not in worker.sinks
 
 
 async def test_direct_group_counts_the_engines_copy_of_each_prompt(worker):

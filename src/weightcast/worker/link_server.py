@@ -8,7 +8,7 @@ from contextlib import suppress
 
 from aiohttp import web
 
-from weightcast.api.memory_budget import MemoryBudget
+from weightcast.api.memory_budget import CHECK_INTERVAL_SECONDS, MemoryBudget
 from weightcast.api.memory_estimates import (
     LISTED_TOKEN_BYTES,
     estimate_attempt_bytes,
@@ -32,6 +32,10 @@ logger = logging.getLogger(__name__)
 # Tokens that no client waits for are sent only to bound the work that a crash discards.
 MIN_CHECKPOINT_INTERVAL_SECONDS = 0.5
 MAX_OUTBOX_COUNT = 100_000
+# A link whose send is blocked for this long is closed once the worker's requests use this fraction
+# of its memory limit, so that its unsent output does not stop admission for other gateways.
+BLOCKED_SEND_TIMEOUT_SECONDS = 5.0  # Above a gateway's default `worker_timeout_seconds`.
+BLOCKED_SEND_MEMORY_FRACTION = 0.5
 _PROBE_REQUEST = GenerationRequest(prompt="probe", max_tokens=1)
 
 
@@ -198,6 +202,8 @@ class _LinkSession:
         self._outbox: list[link.WorkerMessage] = []
         self._send_event = asyncio.Event()
         self._is_sending = False
+        self._send_timer: asyncio.TimerHandle | None = None
+        self._timeout = asyncio.timeout(None)  # Only `_check_blocked_send` sets a deadline.
         self.stream_batch = _TokenBatch(self._send_event)
         self.checkpoint_batch = _TokenBatch(self._send_event)
 
@@ -208,15 +214,19 @@ class _LinkSession:
     async def run(self) -> None:
         sender = create_logged_task(self._send_frames())
         try:
-            while True:
-                messages = await self._channel.receive_messages(link.gateway_frame_decoder)
-                if len(self._outbox) > MAX_OUTBOX_COUNT:
-                    raise ConnectionFailedError(f"it left {len(self._outbox)} messages unread")
-                for message in messages:
-                    self._handle_message(message)
-                self._send_event.set()  # Every frame is answered, which proves liveness.
+            async with self._timeout:
+                await self._receive_frames()
+        except TimeoutError as error:
+            if self._timeout.expired():
+                raise ConnectionFailedError(
+                    "it has stopped reading, and the worker's requests use over "
+                    f"{BLOCKED_SEND_MEMORY_FRACTION:.0%} of its memory limit of "
+                    f"{self.memory.limit_bytes} bytes"
+                ) from error
+            raise
         finally:
             sender.cancel()
+            self._cancel_send_timer()
             for attempt_id in list(self._attempts):
                 self._cancel_attempt(attempt_id)
             self.memory.close_account(self._account)
@@ -233,6 +243,15 @@ class _LinkSession:
         del self._attempts[attempt.attempt_id]
         self.memory.close_account(attempt.account)
         self.send(message)
+
+    async def _receive_frames(self) -> None:
+        while True:
+            messages = await self._channel.receive_messages(link.gateway_frame_decoder)
+            if len(self._outbox) > MAX_OUTBOX_COUNT:
+                raise ConnectionFailedError(f"it left {len(self._outbox)} messages unread")
+            for message in messages:
+                self._handle_message(message)
+            self._send_event.set()  # Every frame is answered, which proves liveness.
 
     def _handle_message(self, message: link.GatewayMessage) -> None:
         if isinstance(message, link.SetInterval):
@@ -304,14 +323,31 @@ class _LinkSession:
             uptime_seconds = get_boot_seconds() - self._start_boot_seconds
             messages.append(link.Load(self._executor.active_count, frame_count, uptime_seconds))
             self._is_sending, byte_count = True, self._unsent_bytes
+            self._start_send_timer(BLOCKED_SEND_TIMEOUT_SECONDS)
             try:
                 await self._channel.send_messages(messages)
             except ConnectionError:
                 return  # The receiver reports the closed connection.
             finally:
                 self._is_sending = False
+                self._cancel_send_timer()
             messages.clear()
             self.add_unsent_bytes(-byte_count)
+
+    def _start_send_timer(self, delay_seconds: float) -> None:
+        if self._timeout.when() is None:
+            loop = asyncio.get_running_loop()
+            self._send_timer = loop.call_later(delay_seconds, self._check_blocked_send)
+
+    def _cancel_send_timer(self) -> None:
+        if self._send_timer is not None:
+            self._send_timer.cancel()
+
+    def _check_blocked_send(self) -> None:
+        if self.memory.add_bytes(0) > BLOCKED_SEND_MEMORY_FRACTION * self.memory.limit_bytes:
+            self._timeout.reschedule(asyncio.get_running_loop().time())
+        else:
+            self._start_send_timer(CHECK_INTERVAL_SECONDS)
 
 
 class GatewayLinkServer:
