@@ -8,3 +8,4 @@
   A longer interval for every request would also bound the CPU time, but would delay admissions and timeouts by that interval.
 - **Cost.** After a worker appears, the last of 50,000 requests starts about eight round trips later than the first.
 - **Test.** `test_only_the_first_waiting_requests_poll_and_all_are_admitted_in_order`. With `limit_client_burst_starves_roster.py`, all 50,000 finish in 27 s.
+- **Regression.** Once workers refused by size, 256 large turns that waited for memory kept a small turn in the queue for 33 s. Each size class now has its own queue: up to 256 KiB, and then each doubling. A request can still wait behind others of its class. Test: `test_queue_of_large_requests_delays_no_small_request`.

@@ -120,6 +120,13 @@ async def test_queue_for_one_version_delays_no_request_for_another(fleet):
     assert fleet.admitted_requests == trajectories
 
 
+async def test_queue_of_large_requests_delays_no_small_request(fleet):
+    pin = TrajectoryPin(1, "digest", 0.0)
+    await fleet.start_requests(MAX_POLLING_COUNT + 1, pin, prompt="a" * 300_000)
+    await fleet.start_requests(1, pin)
+    assert fleet.poll_count == MAX_POLLING_COUNT + 1
+
+
 async def test_queued_request_knows_that_a_holder_was_scheduled_while_it_waited(fleet):
     pin = TrajectoryPin(1, "digest", 0.0)
     trajectories = await fleet.start_requests(MAX_POLLING_COUNT + 1, pin)

@@ -12,6 +12,7 @@ from contextlib import asynccontextmanager, nullcontext
 from dataclasses import dataclass, field
 from weakref import WeakValueDictionary
 
+from weightcast.api.memory_estimates import estimate_attempt_bytes
 from weightcast.api.requests import (
     MIN_VERSION_TIMEOUT_SECONDS,
     CompletionRequest,
@@ -20,7 +21,7 @@ from weightcast.api.requests import (
 )
 from weightcast.api.responses import ABORT_CODES, create_refusal
 from weightcast.api.trajectory import Trajectory, TrajectoryPin
-from weightcast.config import ClusterConfig
+from weightcast.config import KIB, ClusterConfig
 from weightcast.errors import (
     ErrorCode,
     GenerationError,
@@ -59,6 +60,7 @@ MAX_FAILURES_WITHOUT_PROGRESS = 8
 MAX_SERVER_LOSSES = 2  # The first may be a kill that the request did not cause.
 MIN_RETRY_DELAY_SECONDS = 0.005
 WAKEUPS_PER_ADMISSION = 2  # So the attempts double with each round trip while workers admit them.
+SMALLEST_SIZE_CLASS_BYTES = 256 * KIB  # Of waiting requests. Each further class doubles it.
 CLOCK_READ_INTERVAL_SECONDS = 10.0
 LOG_CHECK_DELAY_SECONDS = 1.0  # An ordinary hand-off finds its holder sooner.
 # Tokens are batched more as load grows, so the cost follows this rate and not the token rate.
@@ -458,7 +460,10 @@ class Dispatcher:
             if pin is not None:
                 request_kind = trajectory.is_evaluation, trajectory.needs_admission, bool(key)
                 key = pin.version, pin.digest, pin.engine_fingerprint, pin.adapter, request_kind
-            queue = search.queue = self._queues.setdefault(key, _RequestQueue())
+            # A worker at its memory limit refuses large requests but admits small ones.
+            request = trajectory.create_generation_request(can_hand_off=True)
+            size_class = (estimate_attempt_bytes(request) // SMALLEST_SIZE_CLASS_BYTES).bit_length()
+            queue = search.queue = self._queues.setdefault((key, size_class), _RequestQueue())
             queue.add_active_task()
         queue.scheduled_seconds = max(queue.scheduled_seconds, search.scheduled_seconds)
         timeout_seconds = self.view.enforced_pin_seconds - pin.age_seconds if pin else math.inf
