@@ -4,9 +4,9 @@ import asyncio
 
 import pytest
 
-from tests.gateway.test_busy_loop import open_idle_link, run_loop_iterations
+from tests.gateway.test_busy_loop import ScriptedFleet, open_idle_link, run_loop_iterations
 from weightcast.api.requests import parse_completion_request
-from weightcast.api.trajectory import Trajectory
+from weightcast.api.trajectory import Trajectory, TrajectoryPin
 from weightcast.gateway import worker_link
 from weightcast.system.tasks import cancel_tasks
 
@@ -24,3 +24,15 @@ async def test_busy_loop_leaves_a_hung_worker_within_three_times_its_timeout(mon
         has_left = attempt.done()
         await cancel_tasks([attempt])
     assert has_left
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it expects the other worker to load")
+async def test_new_request_for_an_adapter_is_refused_beside_a_worker_without_a_version(monkeypatch):
+    fleet = ScriptedFleet(monkeypatch)
+    fleet.set_worker("worker:1", 1, capacity=1)
+    fleet.set_worker("worker:2", 0, capacity=1)
+    pin = TrajectoryPin(1, "digest", 0.0)
+    _, excess_request = await fleet.start_requests(2, pin, needs_admission=True)
+    is_refused = excess_request.is_done
+    await fleet.dispatcher.close()
+    assert is_refused
