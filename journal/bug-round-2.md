@@ -88,15 +88,51 @@ Four more testers checked the changes. The speed changes had no regression, and 
 | One abort ended a TRL run; vLLM refused `get_json_schema`'s tools; corrected clocks ended every session (twice); a killed fetch blocked the next; two Ctrl-Cs made the next `cluster up` refuse | Fixed. Nobody checked the second fix of the clocks |
 | A majority of wrong clocks ends sessions; adapter mode refuses a base that another transformers has saved; one Ctrl-C during a start makes the next refuse | Open. The old bugs were worse: they needed one wrong clock, served another model, and served stale versions |
 
+CI refused this submission for [a race in one test's set-up](bugs/test-raced-with-the-repair-of-the-registry.md), so it came again with the third.
+
+## Third submission: bugs at the limits
+
+Random delays in `fsync` and in socket calls, through `LD_PRELOAD`, reproduced the refusal, which the earlier perturbations had not. They ran once each over most of the main suite, and six times over 1,500 short concurrent tests.
+That showed four more tests that could fail by chance; three had assumed that a first epoch is 1. One test on SGLang exceeded its tolerance in bfloat16, and now runs in float32 with a tenth of it. None was a bug of the product.
+
+| Known bugs | |
+|---|---|
+| Fixed | TLS handshakes after a restart; descriptors; `/health` with a wrong certificate or token, or a hung planner; `certificates`; `status` of a failing fleet; exit statuses; three memory limits; HTTP/1.0; bursts of requests and sessions; a busy loop's links; `min_weight_version`; a gateway's cut-off origin (shown only in simulation); adapters' readiness; SGLang's padded heads; tools on vLLM; renamed settings; slow storage; a versioned bucket's start; Ctrl-C during a start; a direct evaluation |
+| Narrowed | Wrong clocks, where one kind of error was traded for another; TRL's shared turns; a busy loop's hung host; a new request for an adapter |
+| Tried without success | `revoke` with two lost links, and a starved rollback: [analyzed](open-storage-and-watcher-bugs.md), with no code |
+| Not reached | The other rows of the known issues |
+
+With 10,000 clients, a restarted origin was healthy after 10 s, but only 4,283 had connected after 91 s, when the load generator had saturated its two cores. 5,000 connect in 18 s.
+Of the `storage-models` failures, one is the listed wait after a majority's crash. The other is probably [repeated storage requests](bugs/tags-repeated-their-storage-requests.md). The campaign can still fail.
+Nine earlier leads were real, and are fixed or refused: a paused origin after a restore, adapters' revocations, a superseded cluster's error, `keep_every` on an adapter, `auto_map`, vision towers, a stale thread ID, ChatML, and Llama 4 on SGLang.
+
+Three testers made 20 finds, counting each kind on the engines once.
+
+| Part | Fixed or refused | Open |
+|---|---|---|
+| Core | History dropped for other programs' files or an oversized upload; a refused upload; the log's growth; a dropped pin; a stopped host's record | Names that differ only in case |
+| Operator | A repeated `init` (two finds); a restore beside its old directory; `audit` of a wrong prefix; a full directory; a continued `keep_every`; a damaged backup; a restore of 400 models | Some damage of a backup |
+| Engines | Rotary settings and windows; SGLang's lost text, full context, byte fallback and chats; request fields | A full KV cache; a late stop on vLLM; speculative `top_p` |
+
+What held, before the fixes: 20,457 requests and 242,447 recomputed tokens under 202 faults had no wrong token or mixed version. So did about 3,700 outputs on four engines. Thirty killed upgrades and ten killed restores lost nothing, and 155 variants of eight users' files were never misread.
+
+More testers checked the fixes.
+
+| Regression or gap | State |
+|---|---|
+| Direct evaluations took an agent's descriptors; code in another repository was refused; a refused `keep_every` left tags; an archive on a smaller disk could not catch up; a second restore was refused; no retry beside a hung origin; three more commands' exit statuses | Fixed. Nobody checked these second fixes |
+| One stopped clock extends sessions after a reboot of a majority | Open. The old bug ended sessions |
+| With a limit near the disk's size, other programs' earlier files stop publishing once the archive is full | Kept: the manual promises it, and the old behavior dropped versions |
+REGRESSIONS
+
 ## Leads
 
-- An origin's `/health` is 200 before any host has reconnected, so a rolling restart of a large fleet can leave hosts without a majority.
 - A single one-version worker that takes turns gave 8 of 20 new requests a retryable 503, without a fault.
 - An evaluation of an unloadable version was silent for 135 s under faults, once.
 - DeepSeek-V3 on vLLM's CPU build differs from transformers by 0.04 to 0.07, already at version 1.
-- Read only: SGLang's text-only Llama 4 never permutes `q_proj` and `k_proj`. Vision towers with unusual names are quantized.
-- Read only: a new cluster on storage does not carry over the adapters' revocations that hosts check. `keep_every` on an adapter tags no base that was released earlier.
-- Read only: a restarted origin may drop a session that it has acknowledged while the write to its peers is in flight. A paused origin that resumes after its storage was restored may write beyond the new tail.
-- Read only: a GGUF without a chat template may render as ChatML. Unmerged layers pass if `config.json` has an `auto_map`. The watcher ignores a revoked checkpoint even after its configuration is corrected.
+- Rotary tables are compared only on SGLang, and not for Gemma 3 or a model's own code. Read only: the exact check of windows makes MiMo-V2, Step 3.5 and K-EXAONE nearly unusable on SGLang.
+- Read only: on SGLang, a required tool call with logprobs that fills the context gets 400. One small worker's `request_too_large` ends a request that a larger worker could run.
+- Read only: an origin that was down for long has stale clock offsets, which could end sessions early after a reboot. Direct evaluations on 1,000 hosts could lengthen every gateway's batch interval.
 - The check for permuted rows also refuses adapters for `query_key_value` of Bloom and Falcon on vLLM. A session on an adapter whose base has left the archive is created with status 200.
+- `status` wakes every idle model, and took 15 s with 400. `tag --move` and `rollback` can take about twice their timeout. Origins on one disk whose limits exceed it stop publishing.
 - Speed: a full history never fetches a missed undo step, and `SlotCache._blocked_times` can defer a fill by 5 s.
