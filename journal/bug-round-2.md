@@ -120,10 +120,11 @@ More testers checked the fixes.
 
 | Regression or gap | State |
 |---|---|
-| Direct evaluations took an agent's descriptors; code in another repository was refused; a refused `keep_every` left tags; an archive on a smaller disk could not catch up; a second restore was refused; no retry beside a hung origin; three more commands' exit statuses | Fixed. Nobody checked these second fixes |
+| Direct evaluations took an agent's descriptors; code in another repository was refused; a refused `keep_every` left tags; an archive on a smaller disk could not catch up; intact backups were refused (twice); a paused gateway made a worker refuse others; large turns blocked small ones; no retry beside a hung origin; three more commands' exit statuses | Fixed. Only those of `restore` were checked again |
 | One stopped clock extends sessions after a reboot of a majority | Open. The old bug ended sessions |
 | With a limit near the disk's size, other programs' earlier files stop publishing once the archive is full | Kept: the manual promises it, and the old behavior dropped versions |
-REGRESSIONS
+| A new adapter request still waits beside a worker that admits nothing | Open; no regression |
+| On a hung storage, a full copy blocks `close()` for up to 120 s instead of 60 | Kept, as a cost of slow links |
 
 ## Leads
 
@@ -135,4 +136,5 @@ REGRESSIONS
 - Read only: an origin that was down for long has stale clock offsets, which could end sessions early after a reboot. Direct evaluations on 1,000 hosts could lengthen every gateway's batch interval.
 - The check for permuted rows also refuses adapters for `query_key_value` of Bloom and Falcon on vLLM. A session on an adapter whose base has left the archive is created with status 200.
 - `status` wakes every idle model, and took 15 s with 400. `tag --move` and `rollback` can take about twice their timeout. Origins on one disk whose limits exceed it stop publishing.
+- With a tight limit and a publish every 50 ms, a restarted origin reported no space for over 30 s. Retries after `InsufficientSpaceError` log a failed checksum.
 - Speed: a full history never fetches a missed undo step, and `SlotCache._blocked_times` can defer a fill by 5 s.
