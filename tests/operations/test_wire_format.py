@@ -24,7 +24,8 @@ FINGERPRINTS = {
     6: "a90f9545716d0bd6",
     7: "77011b1e74702c3e",
     8: "50ca94e35f451ec4",
-    9: "ed3bef2f88d5598f",
+    9: "88360b94f66d317b",
+    10: "ed3bef2f88d5598f",
 }
 OTHER_MODULES = (
     "fleet.adapter_hosts",

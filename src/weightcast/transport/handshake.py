@@ -8,7 +8,7 @@ import msgspec
 from weightcast.config import DEFAULT_MODEL, ClusterConfig
 from weightcast.transport.router import Role
 
-PROTOCOL_VERSION = 9
+PROTOCOL_VERSION = 10
 NONCE_SIZE = 16
 
 # The first byte that a dialer sends. None starts an HTTP request or a TLS record.
