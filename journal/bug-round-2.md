@@ -116,11 +116,11 @@ Three testers made 20 finds, counting each kind on the engines once.
 
 What held, before the fixes: 20,457 requests and 242,447 recomputed tokens under 202 faults had no wrong token or mixed version. So did about 3,700 outputs on four engines. Thirty killed upgrades and ten killed restores lost nothing, and 155 variants of eight users' files were never misread.
 
-More testers checked the fixes.
+Five more testers checked the fixes. One also found two older bugs on vLLM, which are fixed: a long sampled prompt ended its CPU build, and some templates got parts instead of strings.
 
 | Regression or gap | State |
 |---|---|
-| Direct evaluations took an agent's descriptors; code in another repository was refused; a refused `keep_every` left tags; an archive on a smaller disk could not catch up; intact backups were refused (twice); a paused gateway made a worker refuse others; large turns blocked small ones; no retry beside a hung origin; three more commands' exit statuses | Fixed. Only those of `restore` were checked again |
+| Direct evaluations took an agent's descriptors; code in another repository was refused; a refused `keep_every` left tags; an archive on a smaller disk could not catch up; intact backups were refused (twice); a paused gateway made a worker refuse others; large turns blocked small ones; SGLang lost a first space; no retry beside a hung origin; three more commands' exit statuses | Fixed. Only those of `restore` were checked again |
 | One stopped clock extends sessions after a reboot of a majority | Open. The old bug ended sessions |
 | With a limit near the disk's size, other programs' earlier files stop publishing once the archive is full | Kept: the manual promises it, and the old behavior dropped versions |
 | A new adapter request still waits beside a worker that admits nothing | Open; no regression |

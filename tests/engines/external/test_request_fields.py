@@ -23,6 +23,7 @@ from weightcast.engines.external.generation.request import parse_request
 from weightcast.engines.external.servers.sglang.api import SglangApi
 from weightcast.engines.external.servers.vllm.api import VllmApi
 from weightcast.engines.interface import GenerationRequest, PromptDetails
+from weightcast.engines.vllm_plugin.protocol import CHAT_ARGUMENT
 from weightcast.errors import InvalidRequestError
 
 QUESTION = [{"role": "user", "content": "q"}]
@@ -214,9 +215,10 @@ async def test_template_of_vllm_gets_the_tool_keys_that_the_server_drops(tool):
     fields = {"messages": QUESTION, "tools": [tool], "chat_template_kwargs": arguments}
     chat = parse_request(GenerationRequest("", 1, parameters=fields), api, {}).chat
     assert await api.tokenize_chat(chat) == [1, 2]
+    expected = {"enable_thinking": False, CHAT_ARGUMENT: {"variables": {}, "tool_calls": []}}
     assert [call.args[1]["chat_template_kwargs"] for call in client.post.call_args_list] == [
-        {"enable_thinking": False, "tools": [tool]},
-        {"enable_thinking": False},  # The prompt without tools, for comparison.
+        expected | {"tools": [tool]},
+        expected,  # The prompt without tools, for comparison.
     ]
 
 

@@ -22,6 +22,7 @@ from weightcast.engines.vllm_plugin.hooks import check_hooks
 from weightcast.engines.vllm_plugin.kernels import expose_kernel_weights
 from weightcast.engines.vllm_plugin.outputs import compute_outputs
 from weightcast.engines.vllm_plugin.protocol import PLUGIN_ARGUMENTS, PLUGIN_NAME
+from weightcast.engines.vllm_plugin.seeds import rewind_generators_by_state
 from weightcast.errors import ConfigurationError
 
 logger = init_logger(f"vllm.{PLUGIN_NAME}")  # vLLM configures only its own loggers.
@@ -65,7 +66,8 @@ class RankLoad:
 
     def finish(self) -> WeightMapping:
         with self._scope:
-            run = functools.partial(compute_outputs, _find_model_runner(), self.mapping.models)
+            rewind_generators_by_state(runner := _find_model_runner())
+            run = functools.partial(compute_outputs, runner, self.mapping.models)
             self.mapping.finish_load(run if self._needs_proof else None, ("vllm",))
         logger.info(
             "weightcast has mapped the weights: verified_bytes=%d replayed_bytes=%d",

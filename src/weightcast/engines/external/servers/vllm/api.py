@@ -130,8 +130,7 @@ class VllmApi(ReloadableServerApi):
             for message in chat["messages"]
             if message["role"] == "assistant" and message.get("tool_calls")
         ]
-        if variables or calls:
-            arguments[CHAT_ARGUMENT] = {"variables": variables, "tool_calls": calls}
+        arguments[CHAT_ARGUMENT] = {"variables": variables, "tool_calls": calls}
         if "tools" in chat:
             # This variable replaces the server's copy of `tools`, in which keys are reordered,
             # added and dropped.
