@@ -208,7 +208,7 @@ async def test_damaged_retention_marks_are_ignored(tmp_path, first_protected_ver
     head = create_log(10)[-1]
     log = Mock(settings=settings, head=head, get_undecided_entries=list, list_versions=list)
     log.read_entry = AsyncMock(return_value=head)
-    log.registry, log.live_settings = RegistryState(), settings
+    log.registry, log.live_settings, log.saved_version = RegistryState(), settings, head.version
     retention = create_retention(log, open_store(tmp_path))
     (tmp_path / "archive" / "retention.json").write_text(
         first_protected_version
