@@ -116,7 +116,7 @@ Three testers made 20 finds, counting each kind on the engines once.
 
 What held, before the fixes: 20,457 requests and 242,447 recomputed tokens under 202 faults had no wrong token or mixed version. So did about 3,700 outputs on four engines. Thirty killed upgrades and ten killed restores lost nothing, and 155 variants of eight users' files were never misread.
 
-Five more testers checked the fixes. One also found two older bugs on vLLM, which are fixed: a long sampled prompt ended its CPU build, and some templates got parts instead of strings.
+Five more testers checked the fixes. One also found three older bugs, which are fixed: a long sampled prompt ended vLLM's CPU build, some templates got parts instead of strings, and Gemma 2 never loaded on SGLang.
 
 | Regression or gap | State |
 |---|---|

@@ -352,6 +352,17 @@ def test_persistent_buffer_that_the_checkpoint_lacks_is_named(start_rank):
     assert not start_rank(tensors, id, BufferModel).mapping.incomplete_names
 
 
+def test_constant_buffer_of_sglangs_gemma_2_is_not_required(start_rank):
+    class GemmaModel(RankModel):
+        __module__ = "sglang.srt.models.gemma2"
+
+        def __init__(self) -> None:
+            super().__init__()
+            self.register_buffer("normalizer", torch.ones(1))
+
+    assert not start_rank(create_tensors(1), id, GemmaModel).mapping.incomplete_names
+
+
 @pytest.mark.parametrize(
     "read_scale",
     [

@@ -36,8 +36,10 @@ logger = logging.getLogger(__name__)
 
 _MAX_THREAD_COUNT = 8
 
-# The persistent buffers that vLLM fills itself, as `PYTHON_MODULE:ATTRIBUTE`.
-_COMPUTED_BUFFER = re.compile(r":_|:zero_bias$|\.layers\.(activation|fusion\.mm_input_norm):")
+# The persistent buffers that a server fills itself, as `PYTHON_MODULE:ATTRIBUTE`.
+_COMPUTED_BUFFER = re.compile(
+    r":_|:zero_bias$|\.layers\.(activation|fusion\.mm_input_norm):|\.models\.gemma2:normalizer$"
+)
 # An engine compares these to share their memory. The worker checks that a skipped head is a copy.
 _SHARED_TENSOR = re.compile(r"(lm_head|embed_tokens|shared_head\.head)\.weight$")
 _COLLECTIVE = re.compile(r"c10d|all_reduce|all_gather|reduce_scatter")
