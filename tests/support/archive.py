@@ -24,6 +24,7 @@ from weightcast.devtools.cluster.local import WEIGHTCAST_COMMAND, LocalCluster
 from weightcast.devtools.cluster.process import ServerProcess
 from weightcast.errors import (
     ChecksumMismatchError,
+    VersionUnavailableError,
 )
 from weightcast.format.digest import hash_chunk
 from weightcast.format.manifest import ChunkLayout
@@ -108,8 +109,17 @@ class Archive:
 
     def wait_for_packs(self, *versions: int) -> None:
         versions = versions or tuple(self.weights)
-        paths = [self.get_pack_path(origin, item) for origin in self.origins for item in versions]
-        wait_until(lambda: all(path.exists() for path in paths))
+        packs = [(o, self.get_pack_path(o, item)) for o in self.origins for item in versions]
+        wait_until(lambda: all(path.exists() for _, path in packs))
+        wait_until(lambda: not any(self._is_being_sealed(*pack) for pack in packs))
+
+    def _is_being_sealed(self, origin: ServerProcess, path: Path) -> bool:
+        """A pack has its name before its directory is synced, and enters the catalog after that."""
+        try:
+            self.call_origin(origin, messages.ReadChain(path.stem), messages.PackChain)
+        except (ChecksumMismatchError, VersionUnavailableError) as error:
+            return f"update_id={path.stem} is not in the archive" in str(error) and path.exists()
+        return False
 
     def corrupt_chunk(
         self, origin: ServerProcess, version: int, index: int, part="payload"
